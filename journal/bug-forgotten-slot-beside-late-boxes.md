@@ -30,5 +30,5 @@ Notes of the former kind count as none. By computation one in a billion passes f
 - A note that is over a million writes or 55 views ahead of both slots is not recognised.
 - A replica that has moved gets its note only from the next reader, or from the scrub.
 - A repair or a rebuild reads no notes. That takes a second fault: the other holder is damaged or lost.
-- [Twins](bug-primary-gives-a-rank-twice.md#what-is-left): the slot goes back before its write has left its notes.
-- A replica forgets its part in a view change whose author died before its notes. A write that misses the other holder is acknowledged in the old view, and the new one leaves it out. The model found that, and passes only if the slot goes back between writes (`a_forgotten_view_change_of_a_dead_writer…` is expected to fail). It has not been scripted on the code.
+
+A slot that goes back amid a write has fixes of its own: [twins](bug-twins-on-two-followers.md), and [a dead writer](bug-a-slot-goes-back-beside-a-dead-writer.md).

@@ -151,8 +151,7 @@ The model fails without the rule. With it, and with 3 states and one lapse, it p
 With one view change the model leaves the scrub free, as before. With this rule there, it would not need the rule that a first state undoes no commit.
 It has one map, so it says nothing of a replica that is raised as it catches up, or is compared after a belief. [Scripts](#other-raises-did-the-same) cover those raises, but for the last.
 
-**Cost.** None in round trips. But the bucket then stays `CORRUPT`, as it did if a get came before the scrub (`a_bucket_serves_though_each_follower…`, expected to fail).
-**Left to try:** begin a later view from the second follower's state, though the first has a higher rank. So far every base is the highest state that was heard.
+**Cost.** None in round trips. But the bucket then stayed `CORRUPT`, as it did if a get came before the scrub (`a_bucket_serves_though_each_follower…`). That has [a fix of its own](bug-a-view-begun-twice-stays-corrupt.md).
 
 ### Other raises did the same
 
@@ -211,7 +210,7 @@ The simulator has no limit on bandwidth, so a step that is slow only for its lar
 
 ## What is left
 
-**A racing server also does without a sound box** (`twins_whose_authors_each_miss_another_follower…`). No design that serves from two boxes of three avoids this. Let X reach only the primary and one follower, and Y only the primary and the other.
+**A racing server that also does without a sound box** is [fixed](bug-twins-on-two-followers.md) if only the slot goes back. If the note goes back too, no design that serves from two boxes of three avoids it. Let X reach only the primary and one follower, and Y only the primary and the other.
 X must be served, and is. The primary then goes back. All that Y can reach is now as if X had never called, so Y must be served from the state before X's write.
 Y needs no race for that, and a lease that had just been revoked was enough to miss a box (seed 1000000020675 at 273a863). A call now [waits](bug-a-revoked-lease-hides-a-write.md) for a new one, so that must be late too.
 

@@ -17,7 +17,7 @@
 //! 8. [`transaction`]: how keys of several buckets change together.
 //! 9. [`floor`]: why versions do not repeat after a restore.
 //! 10. [`cut`]: how an export reads all buckets as they were at one instant.
-//! 11. [`evidence`]: what a step owes for doing without a replica.
+//! 11. [`evidence`] and [`note`]: what a step owes for doing without a replica.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
 //! has gone back to an image, and [`belief`] says when that stands in for catching up. [`lineage`] tells a disk that a
@@ -28,8 +28,8 @@
 //! **A rank is given once, by boxes that keep what they have flushed.** Only the primary of a view makes its states, each by one CAS. A replica that may
 //! have forgotten what it did is never again the primary of a view that it may have known. After a restart or a
 //! move, a new generation ends all old views. After damage to one bucket, the repair ends that bucket's view.
-//! A primary that forgets a swap while it runs can give a rank twice. This crate does not provide for that: the rules
-//! that make it harmless are in `twin.rs` of the `replica` crate.
+//! A primary that forgets a swap while it runs can give a rank twice. The rules that make that harmless are in [`note`],
+//! and in `twin.rs` of the `replica` crate.
 //!
 //! **Every state descends from every committed state of a lower rank.** Within a view, each state is made from
 //! the one before. The first state of a view is made from the highest state on a quorum, and that quorum has

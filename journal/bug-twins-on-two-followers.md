@@ -1,0 +1,32 @@
+# Two writers that each missed another follower were both acknowledged
+
+**Found by** the simulator. An independent test of the core then showed it on real processes, in 10 of 10 tries, and also after the first write had left its notes.
+
+**How it showed.** The primary's slot went back amid a race, so two states had one rank. One reached only the first follower, and the other only the second. An acknowledged increment was lost.
+
+**Cause.** The writers share only the primary. Its commit note named a rank, so each took the other's note for its own.
+
+**Fix.** The primary's note **chooses** among twins ([`note.rs`](../crates/protocol/src/note.rs)). It has eight bits of the state's author, and whether the state is empty.
+The [model](../crates/model/src/evidence.rs) fails without those initials, and without any of the last three rules:
+- The note must name a state before anybody answers from it without the second follower.
+- It must do so *before* the second follower gets the state without the first. Afterwards is too late: a get that hears all three believes the second, and reads no note.
+- It must do so before anybody builds on the state without the second follower. Otherwise the loser's descendants overtake the note.
+- A note that is past a state says nothing of it, so that takes a voucher. The first follower gets none for a state that may have lost.
+
+Whoever finds its twin chosen quarantines the primary. The next view begins from the second follower's state, even if its own primary holds the twin. At first that left the bucket `CORRUPT`.
+
+**Tests.** `twins_whose_authors_each_miss_another_follower…`, which was expected to fail, and `twins/two_replicas.rs`.
+
+**Wrong turns.**
+- [An earlier trial](bug-primary-gives-a-rank-twice.md#a-trial-with-claims-which-failed) noted which follower was missed. That cannot tell a dead writer's twin on the primary from the state that was acknowledged.
+- For a note that is past, signatures in the primary's roll were tried first. Other writes overwrite them, and then both twins passed in the model.
+- A reader now reads the record with the notes. That made a needless write of absorbed puts one round trip quicker, and updates beside them starved on 4 of 8 seeds.
+  Those puts had heard the second follower after the others, and took it for the only holder. They now hear the others again.
+
+**Cost,** by counting, while a follower is out or late. With three prompt boxes a write takes the same verbs as before.
+- Each write takes one more flushed CAS, and a signature on the primary.
+- Without the first follower it takes one more round trip, or two if that box turns late amid the write.
+- Without the second, a put that needed no record reads one, and a batch that follows closely on another may wait one round trip for the choice of its base.
+
+**What is left.** One pair of twins in 255 has the same initials, and a step that finishes a dead writer's delete knows no author. Signatures on the primary show seven in eight of those, unless thousands of writes have overwritten them.
+The word has no room for more. A second word for each bucket would close it, and needs a new format.
