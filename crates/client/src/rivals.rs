@@ -174,8 +174,10 @@ impl Rivals {
         }
         // If the claim simply ended, all would race for the next, and the youngest would win as often as the oldest.
         // But whoever has only waited for a claim that was left behind leaves none.
-        let has_rivals = senior.is_none() && waited > round_trip * CLAIM_ROUND_TRIPS * 2;
-        let next = if has_rivals { waited * 3 / 4 } else { Duration::ZERO };
+        // Nor does the time that a post has lain with a combiner show a line.
+        let raced = self.losing_since.map_or(Duration::ZERO, |since| waited.min(now - since));
+        let has_rivals = senior.is_none() && raced > round_trip * CLAIM_ROUND_TRIPS * 2;
+        let next = if has_rivals { raced * 3 / 4 } else { Duration::ZERO };
         let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
         self.own = has_lost_enough.then(|| claims.make(waited, next));
     }
