@@ -89,13 +89,13 @@ impl Base {
         }
         let (mut source, mut record) = (source, fetch(source).await?);
         if holder != source {
-            let proof = twin::prove(step, holder, Identity::of(&record.header.state)).await;
-            // The new view's primary holds the twin that has lost.
-            if step.has_met_twin.get() && self.plan.as_ref().is_ok_and(Plan::changes_view) {
-                (source, record) = step.record_at(self.rank(), false).await?;
-                (source == holder).then_some(()).ok_or(Fault::Raced)?;
-            } else {
-                proof?;
+            let own = Identity::of(&record.header.state);
+            let changes_view = self.plan.as_ref().is_ok_and(Plan::changes_view);
+            let held = if changes_view { Some(step.record(holder, false).await?) } else { None };
+            match held.filter(|held| own.is_twin_of(&held.header.state)) {
+                // The new view's primary holds the twin that has lost.
+                Some(held) => (source, record) = (holder, held),
+                None => twin::prove(step, holder, own).await?,
             }
         }
         twin::rule_out_second_start(step, &record.header.state).await?;

@@ -530,14 +530,15 @@ fn read_guarded_keys_beside_a_full_box(writer_dies: bool) {
             assert_eq!(futures::join!(holder.server.update([key.clone()], hold), rival), (Ok(()), Ok(())));
         }
         if writer_dies {
-            let (process, survivor) = (node.process.clone(), pool.network.boxes[1].clone());
-            drop(upon(pool, move |pool, access, place| {
-                let strikes = Rc::ptr_eq(access.target, &survivor) && swaps_head(access, place);
-                strikes.then(|| process.pause_until(pool.world.now() + ms(60_000))).is_some()
-            }));
             for key in &keys[..40] {
-                let (held, server) = (key.clone(), holder.server.clone());
+                let (process, held, mut runs) = (node.process.clone(), key.clone(), 0);
+                let (wakes_at, server) = (pool.world.now() + ms(60_000), holder.server.clone());
+                // All of them have set their guards by the time that the first runs again.
                 let hold = move |update: &mut client::Update| {
+                    runs += 1;
+                    if runs == 2 {
+                        process.pause_until(wakes_at);
+                    }
                     update.put_expiring(&held, vec![2; 900], Expiry::After(ms(600_000)));
                 };
                 let (key, host) = (key.clone(), server.node().context.host.clone());
