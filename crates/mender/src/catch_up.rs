@@ -217,17 +217,17 @@ impl Walk<'_> {
                 });
             }
             step.insist_on(targets);
-            let slots = step.read_slots(step.willing(), count).await;
+            let slots = step.survey(count).await;
             if !slots.replicas().includes(targets) || !step.group().is_quorum(slots.replicas()) {
                 return Err(Fault::Silent);
             }
             let heard: Vec<_> = (0..count).map(|offset| slots.heard(step, offset)).collect();
             let judge = |leg: &Leg| {
-                let pass = |heard| recover::pass_by_slots(step, &leg.task.catch_up, heard);
-                heard
-                    .iter()
-                    .map(|heard| heard.as_ref().and_then(pass).map_or(Finding::Lags, Finding::Passed))
-                    .collect()
+                let pass = |(offset, heard): (u32, &Option<_>)| {
+                    let heard = heard.as_ref()?;
+                    recover::pass_by_slots(step, &leg.task.catch_up, heard, slots.notes(step, offset, heard))
+                };
+                (0..).zip(&heard).map(|it| pass(it).map_or(Finding::Lags, Finding::Passed)).collect()
             };
             let findings = self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect();
             Ok(Survey { slots, findings })

@@ -102,6 +102,15 @@ impl Heard {
         }
     }
 
+    /// A replica whose note shows that a state above all slots was answered from, while a position is unheard. Nothing may
+    /// then take that position's place, for steps that hear three replicas read no notes.
+    pub fn behind_its_note(&self, notes: Notes) -> Option<Replica> {
+        let top = self.top().filter(|_| self.sound().without(Replica::Incoming).len() < 3)?;
+        // A state that is only chosen tells that of its base.
+        let is_ahead = |note: Note| note.rank > top && (note.is_secured || note.rank.seq > top.seq + 1);
+        self.sound().iter().find(|&replica| is_ahead(notes.notes[replica]))
+    }
+
     /// Whether the second follower was not heard with the state at `rank`, or a later one of its view.
     #[inline]
     pub fn second_may_lack(&self, rank: Rank) -> bool {

@@ -1,15 +1,15 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
 use layout::Tier;
-use protocol::{CatchUp, Heard, Need, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
+use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
 use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Step};
 pub use crate::swap::quarantine;
-use crate::twin;
 use crate::write::{Plan, advance, reach};
+use crate::{commit_note, twin};
 
 /// How often one step acts on a bucket before it leaves the rest to the next.
 const ROUNDS_MAX: usize = 8;
@@ -24,10 +24,10 @@ pub enum Progress {
 }
 
 /// Passes a bucket on its slots alone, if it can.
-/// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has read.
-pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard) -> Option<Passed> {
+/// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: Notes) -> Option<Passed> {
     match catch_up.need(&step.partition().membership, heard) {
-        Ok(Need::Nothing(passed)) => Some(passed),
+        Ok(Need::Nothing(passed)) if heard.behind_its_note(notes).is_none() => Some(passed),
         _ => None,
     }
 }
@@ -43,6 +43,7 @@ pub async fn catch_up(
     step.insist_on(target.into());
     step.ask(step.willing().minus(step.heard().sound()));
     step.hear(ReplicaSet::ALL).await;
+    quarantine_if_behind_note(step).await?;
     let mut has_heard_twice = false;
     for _ in 0..ROUNDS_MAX {
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
@@ -81,6 +82,27 @@ pub async fn catch_up(
         }
     }
     Err(Fault::Raced)
+}
+
+/// A slot that is [behind its note](Heard::behind_its_note) counts as damage. So its bucket waits for the replica that is
+/// out, or for a salvage.
+async fn quarantine_if_behind_note(step: &Step) -> Result<(), Fault> {
+    let sound = step.judge(Heard::sound).without(Replica::Incoming);
+    if sound.len() != 2 || !step.judge(Heard::damaged).without(Replica::Incoming).is_empty() {
+        return Ok(());
+    }
+    commit_note::read(step, sound).await?;
+    let behind = || step.heard().behind_its_note(commit_note::seen(step));
+    if behind().is_some() {
+        // The slots may only have been read too early.
+        step.ask(sound);
+        step.hear(sound).await;
+        (step.reachable() & step.judge(Heard::sound)).includes(sound).then_some(()).ok_or(Fault::Silent)?;
+    }
+    match behind() {
+        Some(replica) => quarantine(step, replica).await,
+        None => Ok(()),
+    }
 }
 
 /// Whether `replica` is the second follower or its heir, and that follower holds another start of the view that the state

@@ -24,7 +24,15 @@ const CASTS: [[usize; 3]; 6] = [[2, 1, 0], [2, 0, 1], [1, 2, 0], [1, 0, 2], [0, 
 
 impl Stage {
     fn play(story: impl AsyncFnOnce(Stage) -> Result<(), String> + Clone + 'static) {
-        play_on_seeds(3, roomy, async move |pool, writer| {
+        Stage::play_among(3, story);
+    }
+
+    fn play_among(boxes: usize, story: impl AsyncFnOnce(Stage) -> Result<(), String> + Clone + 'static) {
+        let adjust = |recipe: &mut Recipe| {
+            roomy(recipe);
+            recipe.boxes = boxes;
+        };
+        play_on_seeds(3, adjust, async move |pool, writer| {
             let (bucket, primary, [first, second]) = lone_key(pool, &writer).await;
             let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
             let (_, other) = another_server(pool).await?;
@@ -184,6 +192,27 @@ fn the_scrub_builds_on_no_slot_that_has_gone_back_while_the_other_holder_is_out(
         stage.boxes[1].boot(&pool.world);
         pool.eventually(ms(5000), async || done(get(pool, &stage.other, 0).await)).await
     });
+}
+
+/// The other holder is away for so long that the mender begins to replace it.
+#[test]
+fn no_replica_is_rebuilt_from_a_slot_that_has_gone_back() {
+    for [lagging, forgetful, away] in CASTS {
+        Stage::play_among(4, async move |stage| {
+            let pool = &stage.pool;
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            stage.forget(forgetful);
+            stage.boxes[away].process().pause_until(pool.world.now() + ms(5000));
+            start_dogged_mender(pool, |config| config.rebuild_after = ms(200));
+            upon(pool, |pool, access, _| {
+                pool.map_on(access.target).is_some_and(|map| map.partitions[0].membership.moving().is_some())
+            })
+            .await?;
+            pool.world.sleep(ms(1500)).await;
+            get(pool, &stage.other, 0).await;
+            pool.eventually(ms(10_000), async || done(get(pool, &stage.other, 0).await)).await
+        });
+    }
 }
 
 #[test]
