@@ -12,3 +12,4 @@ An array that the map no longer names is kept while it shows a state that no rep
 **Cost.** The leader reads a moved partition's slots twice more.
 
 **What is left.** Damage may still strike between the reading and the end of the move. The old array is then kept if the slots show that, but no command serves from it.
+That takes the loss of both copies of a write that the third replica lacks. No end of a move avoids it, for the same two faults may come a moment after the array has been freed.

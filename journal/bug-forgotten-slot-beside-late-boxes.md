@@ -29,6 +29,6 @@ Notes of the former kind count as none. By computation one in a billion passes f
 - A box that forgets both the slot and the note, while the other holder is missed.
 - A note that is over a million writes or 55 views ahead of both slots is not recognised.
 - A replica that has moved gets its note only from the next reader, or from the scrub.
-- A repair or a rebuild reads no notes. That takes a second fault: the other holder is damaged or lost.
+- A repair reads no notes. That takes a second fault: the other holder is damaged. A [rebuild](bug-a-rebuild-ignores-commit-notes.md) does.
 
 A slot that goes back amid a write has fixes of its own: [twins](bug-twins-on-two-followers.md), and [a dead writer](bug-a-slot-goes-back-beside-a-dead-writer.md).

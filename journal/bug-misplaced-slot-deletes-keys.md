@@ -12,3 +12,5 @@ The three words beside a folded head name its bucket under a checksum of 50 bits
 **Cost.** A change of format. A hash for each empty slot that a sweep or the scrub reads.
 
 **Not taken.** To demand those three words: a power loss may keep the head without them, on every box at once. So a head that is misplaced *alone*, and far from its own slot, still passes once in 4,096 times.
+`a_folded_head_alone_is_sound_in_no_other_bucket` shows that, and is expected to fail. Those are the very bytes that a delete leaves if the power fails amid its swap, so no rule for this format can refuse one and keep the other.
+It takes a medium that misplaces 8 bytes, and not a sector. A new format could mix the bucket into the head's 14 bits of check as well.

@@ -22,6 +22,7 @@ Whoever finds its twin chosen quarantines the primary. The next view begins from
 - For a note that is past, signatures in the primary's roll were tried first. Other writes overwrite them, and then both twins passed in the model.
 - A reader now reads the record with the notes. That made a needless write of absorbed puts one round trip quicker, and updates beside them starved on 4 of 8 seeds.
   Those puts had heard the second follower after the others, and took it for the only holder. They now hear the others again.
+  That also took the 99th percentile of hot puts from 22 round trips or more to 19, on seven seeds of nine. The other two have 23 and 24.
 
 **Cost,** by counting, while a follower is out or late. With three prompt boxes a write takes the same verbs as before.
 - Each write takes one more flushed CAS, and a signature on the primary.

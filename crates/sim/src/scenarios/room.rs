@@ -508,7 +508,8 @@ fn a_key_that_a_dead_writer_has_guarded_is_read_beside_a_full_box_and_a_lost_one
 }
 
 fn read_guarded_keys_beside_a_full_box(writer_dies: bool) {
-    play_on_seeds(2, adjust, async move |pool, caller| {
+    // Whether a dead writer's guards outnumber the reserves depends on the seed.
+    play_on_seeds(if writer_dies { 16 } else { 2 }, adjust, async move |pool, caller| {
         kill_all(pool, Role::Mender);
         let (node, holder) = super::transactions::another_server(pool).await?;
         let full = &pool.network.boxes[2];
@@ -533,10 +534,11 @@ fn read_guarded_keys_beside_a_full_box(writer_dies: bool) {
             for key in &keys[..40] {
                 let (process, held, mut runs) = (node.process.clone(), key.clone(), 0);
                 let (wakes_at, server) = (pool.world.now() + ms(60_000), holder.server.clone());
-                // All of them have set their guards by the time that the first runs again.
+                // All of them have set their guards by the time that this one runs again.
+                let is_last = key == &keys[39];
                 let hold = move |update: &mut client::Update| {
                     runs += 1;
-                    if runs == 2 {
+                    if is_last && runs == 2 {
                         process.pause_until(wakes_at);
                     }
                     update.put_expiring(&held, vec![2; 900], Expiry::After(ms(600_000)));
