@@ -114,7 +114,7 @@ fn check(geometry: &Geometry, bucket: Bucket, fields: u64, view: View, rest_of_s
 fn pack_promise(view: View, promised: View) -> Option<u64> {
     let generations = promised.generation.0 - view.generation.0;
     let views = promised.number - if generations == 0 { view.number } else { 0 };
-    (generations < 8 && views < 16).then(|| generations << 4 | views)
+    (generations < 8 && views < 16).then_some(generations << 4 | views)
 }
 
 fn unpack_promise(view: View, promise: u64) -> View {

@@ -1,14 +1,15 @@
-//! Reading and changing a bucket's [commit notes](protocol::note).
+//! Changing a bucket's [commit notes](protocol::note).
 //!
 //! A note that names a state as secured also spares its readers that work. Should one holder be lost, they need not
 //! copy it to a box that may have no room.
 
-use fabric::{Flush, Ticket};
+use fabric::Flush;
 use futures::future::try_join_all;
 use layout::{CommitNote, LocationHint, SLOT_BYTES, Slot, Tier};
-use protocol::{Heard, Initials, Note, Notes, Objection, Rank, Replica, ReplicaSet, View};
+use protocol::{Heard, Initials, Note, Objection, Rank, Replica, ReplicaSet, View};
 
-use crate::lease::Lease;
+pub(crate) use crate::note_word::{Asked, ask, read, seen};
+use crate::note_word::{decode, place, refresh};
 use crate::step::{Fault, Step};
 use crate::twin::{self, Identity};
 use crate::voucher::has_voucher;
@@ -147,45 +148,6 @@ async fn show_promise(step: &Step, replica: Replica, view: View) -> Result<(), F
     if is_same { step.replace(replica, &record.header.state, view, Tier::Settle, &[]).await } else { Ok(()) }
 }
 
-/// Reads of notes that are on their way.
-#[derive(Default)]
-pub(crate) struct Asked(Vec<(Replica, Ticket)>);
-
-/// Asks for those of the notes of `replicas` that the step has not read. Like a head, a note counts once it is durable.
-pub(crate) fn ask(step: &Step, replicas: ReplicaSet) -> Result<Asked, Fault> {
-    let unread = replicas.iter().filter(|&replica| step.sights.borrow()[replica].note.is_none());
-    unread.map(|replica| Ok((replica, ask_one(step, replica)?))).collect::<Result<_, _>>().map(Asked)
-}
-
-fn ask_one(step: &Step, replica: Replica) -> Result<Ticket, Fault> {
-    place(step, replica).map(|(lease, address)| lease.reader().read(address, 8, Flush::Yes))
-}
-
-impl Asked {
-    pub async fn hear(self, step: &Step) -> Result<(), Fault> {
-        for (replica, ticket) in self.0 {
-            let note = CommitNote(step.word(replica, ticket).await?);
-            step.sights.borrow_mut()[replica].note = Some(note);
-        }
-        Ok(())
-    }
-}
-
-pub(crate) async fn read(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
-    ask(step, replicas)?.hear(step).await
-}
-
-/// What the notes say that the step has read.
-pub(crate) fn seen(step: &Step) -> Notes {
-    let sights = step.sights.borrow();
-    let notes = Replica::ALL.into_iter().filter_map(|replica| Some((replica, sights[replica].note?)));
-    step.judge(|heard| CommitNote::decode_all(step.geometry(), step.bucket, heard, notes))
-}
-
-pub(crate) fn decode(step: &Step, word: CommitNote, near: Rank) -> Note {
-    word.decode(step.geometry(), step.bucket, step.group().generation(), near)
-}
-
 /// Whether the primary of the state at `rank` has its note. It looks only if a follower is out.
 pub async fn is_noted(step: &Step, rank: Rank) -> bool {
     let is_one_out = !step.usable().includes(step.group().following(rank.view));
@@ -195,19 +157,10 @@ pub async fn is_noted(step: &Step, rank: Rank) -> bool {
 /// The same, whoever is out.
 pub(crate) async fn has_note(step: &Step, rank: Rank) -> bool {
     let primary = step.group().primary(rank.view);
-    let Some(Ok(ticket)) = step.willing().contains(primary).then(|| ask_one(step, primary)) else {
-        return false;
-    };
-    let is_heard = Asked(vec![(primary, ticket)]).hear(step).await.is_ok();
+    let is_heard = step.willing().contains(primary) && refresh(step, primary).await.is_ok();
     let word = step.sights.borrow()[primary].note.filter(|_| is_heard);
     let note = word.map(|word| decode(step, word, rank)).unwrap_or_default();
     note.is_secured
         && note.rank == rank
         && identify(step, ReplicaSet::EMPTY, rank).await.is_ok_and(|state| note.names(state.name()))
-}
-
-/// The word also serves for a [location hint](crate::location_hint), which is of no use while a replica lacks the state.
-pub(crate) fn place(step: &Step, replica: Replica) -> Result<(&Lease, u64), Fault> {
-    let (lease, site) = (&step.route(replica)?.lease, step.partition().site(replica).ok_or(Fault::Silent)?);
-    Ok((lease, lease.plan.location_hint(site.array, step.bucket.index)))
 }

@@ -7,7 +7,7 @@ use fabric::{Flush, Ticket};
 use layout::{CommitNote, LocationHint};
 use protocol::{Rank, Replica};
 
-use crate::commit_note::{decode, place};
+use crate::note_word::{decode, place};
 use crate::step::Step;
 
 /// A hint that is on its way.

@@ -23,7 +23,7 @@ use fabric::{Flush, Ticket};
 use layout::{Roll, Scratch, Signature, State};
 use protocol::{Heard, Mark, Rank, Replica};
 
-use crate::commit_note;
+use crate::note_word;
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
 pub use crate::voucher::{Identity, skipping};
@@ -130,8 +130,8 @@ pub async fn rule_out_second_start(step: &Step, state: &State) -> Result<(), Fau
     if !is_second_start(step, state) {
         return Ok(());
     }
-    Box::pin(commit_note::read(step, step.judge(Heard::sound) & step.willing())).await?;
-    let notes = commit_note::seen(step);
+    Box::pin(note_word::read(step, step.judge(Heard::sound) & step.willing())).await?;
+    let notes = note_word::seen(step);
     if notes.vouch_for(state.rank) && notes.name(Identity::of(state).name()) {
         return Ok(());
     }

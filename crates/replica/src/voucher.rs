@@ -4,8 +4,8 @@ use fabric::{Flush, Ticket};
 use layout::{Scratch, State};
 use protocol::{Initials, Mark, Name, Rank, Replica, ReplicaSet, View};
 
-use crate::commit_note;
 use crate::lease::Lease;
+use crate::note_word;
 use crate::step::Step;
 
 /// What tells a state from its twin. One that folds has no author on any box, so it has none in its mark.
@@ -99,7 +99,7 @@ fn may_have_lost(step: &Step, held: Identity, next: Rank) -> bool {
     let is_base_of_view = next.view != rank.view && next.seq == rank.seq + 1;
     step.judge(|heard| heard.second_may_lack(rank))
         && !is_base_of_view
-        && !commit_note::seen(step).name(held.name())
+        && !note_word::seen(step).name(held.name())
 }
 
 /// The primary of `view`, if the step does without a follower. Another server may reach only that very follower, and then

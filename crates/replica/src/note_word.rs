@@ -1,0 +1,58 @@
+//! Reading the words that hold a bucket's [commit notes](protocol::note).
+
+use fabric::{Flush, Ticket};
+use layout::CommitNote;
+use protocol::{Note, Notes, Rank, Replica, ReplicaSet};
+
+use crate::lease::Lease;
+use crate::step::{Fault, Step};
+
+/// Reads of notes that are on their way.
+#[derive(Default)]
+pub(crate) struct Asked(Vec<(Replica, Ticket)>);
+
+/// Asks for those of the notes of `replicas` that the step has not read. Like a head, a note counts once it is durable.
+pub(crate) fn ask(step: &Step, replicas: ReplicaSet) -> Result<Asked, Fault> {
+    let unread = replicas.iter().filter(|&replica| step.sights.borrow()[replica].note.is_none());
+    unread.map(|replica| Ok((replica, ask_one(step, replica)?))).collect::<Result<_, _>>().map(Asked)
+}
+
+fn ask_one(step: &Step, replica: Replica) -> Result<Ticket, Fault> {
+    place(step, replica).map(|(lease, address)| lease.reader().read(address, 8, Flush::Yes))
+}
+
+/// Reads a note again.
+pub(crate) async fn refresh(step: &Step, replica: Replica) -> Result<(), Fault> {
+    Asked(vec![(replica, ask_one(step, replica)?)]).hear(step).await
+}
+
+impl Asked {
+    pub async fn hear(self, step: &Step) -> Result<(), Fault> {
+        for (replica, ticket) in self.0 {
+            let note = CommitNote(step.word(replica, ticket).await?);
+            step.sights.borrow_mut()[replica].note = Some(note);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn read(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
+    ask(step, replicas)?.hear(step).await
+}
+
+/// What the notes say that the step has read.
+pub(crate) fn seen(step: &Step) -> Notes {
+    let sights = step.sights.borrow();
+    let notes = Replica::ALL.into_iter().filter_map(|replica| Some((replica, sights[replica].note?)));
+    step.judge(|heard| CommitNote::decode_all(step.geometry(), step.bucket, heard, notes))
+}
+
+pub(crate) fn decode(step: &Step, word: CommitNote, near: Rank) -> Note {
+    word.decode(step.geometry(), step.bucket, step.group().generation(), near)
+}
+
+/// The word also serves for a [location hint](crate::location_hint), which is of no use while a replica lacks the state.
+pub(crate) fn place(step: &Step, replica: Replica) -> Result<(&Lease, u64), Fault> {
+    let (lease, site) = (&step.route(replica)?.lease, step.partition().site(replica).ok_or(Fault::Silent)?);
+    Ok((lease, lease.plan.location_hint(site.array, step.bucket.index)))
+}
