@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use layout::{Bucket, Entry, Role, TransactionId};
-use protocol::transaction::{Decision, Traces};
+use protocol::transaction::{Decision, Effect, Traces, Verdict};
 use replica::register::Asker;
 use replica::{Retry, Step};
 
@@ -27,11 +27,27 @@ struct Findings {
     receipts: BTreeSet<TransactionId>,
     /// For each transaction that is anchored in a lost bucket, a key of each tag that has its intents.
     intents: BTreeMap<TransactionId, Vec<Bytes>>,
+    anchors: BTreeMap<TransactionId, Bytes>,
+    /// The keys that each transaction's intents would change.
+    changed: BTreeMap<TransactionId, BTreeSet<Bytes>>,
+}
+
+/// The entry whose blob has the name of an intent's key. The intent may have only an alias.
+fn bearer_of_name(entries: &[Entry], intent: &Entry) -> Entry {
+    let has_name = |it: &&Entry| {
+        matches!(it.role, Role::Value | Role::Staged)
+            && it.key_fingerprint() == intent.key_fingerprint()
+            && it.key_bytes > intent.key_bytes
+    };
+    *entries.iter().find(has_name).unwrap_or(intent)
 }
 
 impl Janitor {
     /// Sees to it that each transaction ends alike in all other buckets, whatever a salvage keeps of the `lost` ones.
     /// `remains` has the decisions and receipts that it will keep. It may be interrupted, and run again.
+    ///
+    /// Where nothing shows whether a transaction was committed, the salvage of its anchor's bucket aborts it. This returns
+    /// the keys elsewhere that each such bucket would thus cost a write.
     ///
     /// It fails for a bucket that it cannot read, unless that `is_lost` too. `timeout` is for each call.
     pub async fn prepare_salvage(
@@ -40,8 +56,10 @@ impl Janitor {
         remains: &[Noted],
         is_lost: impl AsyncFn(Bucket) -> bool,
         timeout: Duration,
-    ) -> Result<(), Error> {
-        let Findings { lost, mut receipts, intents } = self.walk(lost, is_lost, timeout).await?;
+    ) -> Result<BTreeMap<Bucket, Vec<Bytes>>, Error> {
+        let mut in_doubt = BTreeMap::<Bucket, Vec<Bytes>>::new();
+        let Findings { lost, mut receipts, intents, anchors, changed } =
+            self.walk(lost, is_lost, timeout).await?;
         receipts.extend(remains.iter().filter(|noted| noted.is_receipt).map(|noted| noted.id));
         let errand = || Errand::for_reader(&self.0, self.0.host().now() + timeout);
         for (id, keys) in intents {
@@ -67,15 +85,27 @@ impl Janitor {
             for key in keys.chunks(1) {
                 errand().repeatable(key, Needs::HEADER_ONLY, None, carry_out).await?;
             }
+            if traces.verdict() == Verdict::Wait && remains.iter().all(|noted| noted.id != id) {
+                for bucket in self.buckets_of(&anchors[&id]) {
+                    in_doubt
+                        .entry(bucket)
+                        .or_default()
+                        .extend(changed.get(&id).into_iter().flatten().cloned());
+                }
+            }
         }
-        Ok(())
+        Ok(in_doubt)
     }
 
     /// A key whose bucket is unborn still lies in the parent.
-    fn is_in(&self, key: &[u8], buckets: &BTreeSet<Bucket>) -> bool {
+    fn buckets_of(&self, key: &[u8]) -> impl Iterator<Item = Bucket> {
         let map = self.0.node.map();
         let bucket = map.locate(key).0;
-        buckets.contains(&bucket) || map.parent(bucket).is_some_and(|parent| buckets.contains(&parent))
+        [bucket].into_iter().chain(map.parent(bucket))
+    }
+
+    fn is_in(&self, key: &[u8], buckets: &BTreeSet<Bucket>) -> bool {
+        self.buckets_of(key).any(|bucket| buckets.contains(&bucket))
     }
 
     async fn walk(
@@ -92,9 +122,17 @@ impl Janitor {
                 let (source, mut entries) = scan::committed_entries(step, &listing, Asker::Call).await?;
                 let receipts = entries.iter().filter(|entry| entry.is_receipt() || entry.is_relic());
                 findings.borrow_mut().receipts.extend(receipts.filter_map(Entry::transaction));
-                entries.retain(|entry| entry.role == Role::Intent);
+                let changes =
+                    entries.iter().filter(|it| it.part == 0 && it.effect() == Some(Effect::Replace));
+                let (ids, bearers): (Vec<_>, Vec<_>) =
+                    changes.filter_map(|it| Some((it.transaction()?, bearer_of_name(&entries, it)))).unzip();
+                entries.retain(|entry| entry.role == Role::Intent || bearers.contains(entry));
                 step.fetch(source, &entries, None).await?;
-                Ok(Noted::all(&entries, &step.blobs.borrow(), |_| true))
+                for (id, bearer) in ids.into_iter().zip(&bearers) {
+                    let name = step.blob(bearer).map(|blob| Bytes::copy_from_slice(&blob.key));
+                    findings.borrow_mut().changed.entry(id).or_default().extend(name);
+                }
+                Ok(Noted::all(&entries, &step.blobs.borrow(), |entry| entry.role == Role::Intent))
             };
             match Retry::new(node, bucket, self.0.host().now() + timeout).run(read).await {
                 Ok(intents) => Ok(intents),
@@ -116,7 +154,8 @@ impl Janitor {
                 scan::page_of(&self.0, Asker::Call, cursor.unwrap_or(0), BUCKETS_A_PAGE, deadline, visit)
                     .await?;
             for Noted { id, key, note, .. } in intents {
-                if note.keys.first().is_some_and(|anchor| self.is_in(anchor, &lost)) {
+                if let Some(anchor) = note.keys.first().filter(|anchor| self.is_in(anchor, &lost)) {
+                    findings.borrow_mut().anchors.insert(id, anchor.clone());
                     findings.borrow_mut().intents.entry(id).or_default().push(key);
                 }
             }

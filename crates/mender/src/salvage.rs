@@ -32,6 +32,10 @@ pub struct LostBucket {
     pub older_keys: Vec<String>,
     /// It drops these. A name that is itself unreadable is `?`.
     pub unreadable_keys: Vec<String>,
+    /// Keys of other buckets. A transaction that it aborts, and that may have been acknowledged, was to change them. Only
+    /// `salvage` looks for these.
+    #[serde(skip)]
+    pub keys_in_doubt: Vec<String>,
     /// The committed decisions and the receipts that it keeps.
     #[serde(skip)]
     pub commits: Vec<Noted>,
@@ -68,6 +72,7 @@ impl fmt::Display for LostBucket {
             ("readable", &self.readable_keys),
             ("only an older value is readable", &self.older_keys),
             ("unreadable", &self.unreadable_keys),
+            ("in other buckets, may lose their last transaction", &self.keys_in_doubt),
         ];
         for (what, keys) in lists {
             if !keys.is_empty() {
@@ -89,6 +94,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
         readable_keys: Vec::new(),
         older_keys: Vec::new(),
         unreadable_keys: Vec::new(),
+        keys_in_doubt: Vec::new(),
         commits: Noted::all(&kept.entries, &step.blobs.borrow(), is_commit),
     };
     let Some((holder, highest)) = highest else { return Ok(Some(lost)) };
@@ -122,11 +128,13 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     Ok(Some(lost))
 }
 
+pub fn quote(geometry: &layout::Geometry, key: &[u8]) -> String {
+    if geometry.is_alias(key) { "?".into() } else { format!("\"{}\"", key.escape_ascii()) }
+}
+
 /// The key of `entry`, in quotes. If the step lacks its blob, the key may still be sound in the copy on `holder`.
 async fn key_name(step: &Step, holder: Replica, entry: &Entry) -> Result<String, Fault> {
-    let quote = |key: &[u8]| {
-        if step.geometry().is_alias(key) { "?".into() } else { format!("\"{}\"", key.escape_ascii()) }
-    };
+    let quote = |key: &[u8]| quote(step.geometry(), key);
     if let Some(blob) = step.blob(entry) {
         return Ok(quote(&blob.key));
     }

@@ -57,6 +57,28 @@ fn the_other_keys_end_alike_wherever_the_coordinator_has_died() {
     }
 }
 
+/// The coordinator dies as it commits, so no other key shows the outcome.
+#[test]
+fn a_salvage_names_the_keys_of_other_buckets_that_it_costs_a_write() {
+    play_on(adjust, async |pool, Caller { server, .. }| {
+        let (bucket, named) = (bucket_of(pool, NAMES[0]), std::cell::RefCell::new(Vec::new()));
+        pool.kill(&begin(pool, COMMIT, ms(1000)).await?.node);
+        pool.world.sleep(ms(100)).await;
+        pool.network.boxes.iter().for_each(|model| wipe_slot(pool, model, bucket));
+        start_dogged_mender(pool, |config| config.scrub_rest = ms(60_000));
+        let announce = |lost: mender::admin::LostBucket| drop(named.replace(lost.keys_in_doubt));
+        let salvage = async || {
+            let outcome =
+                mender::admin::salvage(pool.operator(), &pool.addresses(), &[bucket], announce).await;
+            outcome.map_err(|error| error.to_string())
+        };
+        pool.eventually(ms(20_000), salvage).await?;
+        require(!is_there(&server, "first").await?, "the write is kept, so this shows nothing")?;
+        let named = named.take();
+        require(named == ["\"first\"", "\"second\""], &format!("it names {named:?}"))
+    });
+}
+
 /// The coordinator sleeps through the salvage, between its commit and its tidying up.
 #[test]
 fn a_verdict_from_before_a_salvage_does_not_count() {
