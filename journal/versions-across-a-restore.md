@@ -41,6 +41,8 @@ a bucket goes by its seq alone. A header has one more bit, since it cannot tell 
 Versions then do not rise across the restore. One repeats only if the key's later writes also count through that very number. With a wrong clock, the chance is about the bucket's count of writes in 2^37.
 
 If all boxes go back with their memory, and nothing notices, no floor rises. The first answer caught that for a present key. It is two disks that go back at once, which no promise covers.
+Every byte of every box is then as in a history without the lost writes. So a new server gives their versions again, unless a version has a clock or random bits of its own, for which it has no room.
+`no_version_repeats_when_all_boxes_go_back_with_their_memory` shows it, and is expected to fail.
 
 ## The timeline
 

@@ -65,3 +65,8 @@ With five voters and an image from after the last stamp, the model forgot a map:
 opened afterwards. The mender never counted such a session, but only because of how its code was written. That is now a stated rule, which the model follows.
 
 One rule is argued and not shown: a term's first map keeps the voters that its election found. Its absence needs three elections to do harm, which is beyond the small bounds.
+
+## The boxes that `recover-map` leaves out
+
+If they are started alone, they are a majority of the old map, and become a second pool. No rule on the boxes can prevent that. They were down during the command, so they hold the same bytes as after a plain power loss, when they must serve.
+Only something that has seen the recovery can tell them: a box of the new pool, or the catalog. The mender heeds both.

@@ -5,11 +5,13 @@ use std::cell::RefCell;
 
 use client::internal::Recency;
 use client::{Condition, Expiry, Server, Update, Version};
+use fabric::wire::SCRATCH;
 
 use super::answers::said;
 use super::transactions::{SWAPS, another_server};
 use super::*;
 use crate::forks::{self, Images, copy};
+use crate::machine::Medium;
 
 fn play_with_restores(
     seeds: u64,
@@ -53,6 +55,32 @@ fn versions_go_on_rising_when_one_copy_is_restored_again_and_again() {
             restore(pool, &images).await?;
         }
         require(versions.is_sorted_by(|one, next| one < next), &format!("the seat has had {versions:?}"))
+    });
+}
+
+/// A limit: no box restarts, and all are as they were, so no floor rises.
+#[test]
+#[should_panic(expected = "are followed by")]
+fn no_version_repeats_when_all_boxes_go_back_with_their_memory() {
+    play_with_restores(1, async |pool, server| {
+        sell(&server).await?;
+        kill_all(pool, Role::Meta);
+        kill_all(pool, Role::Mender);
+        pool.world.sleep(ms(1000)).await;
+        let models = Vec::from_iter(pool.network.witnesses.iter().chain(&pool.network.boxes));
+        let snapshot = |model: &&Rc<ModelBox>| {
+            let spans = [(0, model.greeting().region_bytes), (SCRATCH, model.greeting().scratch_bytes)];
+            spans.map(|(start, bytes)| model.peek(start, bytes as usize, <[u8]>::to_vec))
+        };
+        let (snapshots, lost) = (Vec::from_iter(models.iter().map(snapshot)), sell(&server).await?);
+        kill_all(pool, Role::Server);
+        pool.world.sleep(ms(5000)).await;
+        for (model, [region, scratch]) in models.iter().zip(snapshots) {
+            model.medium.replace(Medium::new(region));
+            model.store(SCRATCH, &scratch);
+        }
+        let again = sell(&another_server(pool).await?.1.server).await?;
+        require(again[0] > lost[3], &format!("the versions {lost:?} are followed by {again:?}"))
     });
 }
 
