@@ -170,10 +170,10 @@ The marks go through the mender's session, so a deposed mender's are refused (`a
 
 **Cause.** Only the session that has freed an array marks it. An earlier build left no marks, and neither does a mender that dies or loses the box in between.
 
-**Open.** `an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next` is expected to fail. This was built: once in each session the mender reads the first and the last slot of each free array, and after a grace marks those that are
-neither blank nor marked. It must not while a recovered map is being searched or the box is doubted, for an array whose word is wiped may then be an heir. The tester's case then passed.
-It is not in, because its reads move the dice of every run. Two expected failures of crowds then missed their bounds, with 40 unknown writes for at least 60, and with a fifth of one seed's increments refused for under a tenth.
-And in one seed the audit took a witness for a step: it remembers only the last array whose owner a server has read, and that server had read two. Those come first.
+**Fix.** Once in each session, in a pool in which some replica has moved, the mender reads the first and the last slot of each free array. After a grace it marks those that are neither blank nor marked.
+It does not while a recovered map is being searched or a box is doubted, for an array whose word is wiped may then be an heir. Test: `an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next`.
+
+**What is left.** The command still asks if no mender has led since, or if the pool's only moves were abandoned.
 
 ## A box that has forgotten a whole replica
 

@@ -431,9 +431,8 @@ fn marking_freed_arrays_holds_up_no_rebuild() {
     });
 }
 
-/// An open bug. `recover-map` would take it for a replica that a lost map had moved there.
+/// `recover-map` would take it for a replica that a lost map had moved there.
 #[test]
-#[should_panic(expected = "an array stays unmarked")]
 fn an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
