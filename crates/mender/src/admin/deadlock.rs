@@ -113,6 +113,8 @@ fn explain(canvass: &Canvass<Glance>) -> String {
     text += "\nStart those boxes on their right disks.";
     if rescuers(canvass, None).is_some() {
         text += " If that cannot be done, `ppool recover-map` makes a new map from what is left.";
+    } else if canvass.members.iter().filter(|it| it.1 == Disk::Old).count() > 1 {
+        text += " If they were restored on purpose, stop each box that was not.";
     } else if vouched_for(canvass).next().is_some() {
         text += &format!(" If those are lost for good, {WITH_ONE_DISK}.");
     }
