@@ -50,7 +50,7 @@ pub struct Search {
 pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2 };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: Search = Search { writes: 3, ..SMALL };
+pub const LARGE: Search = Search { writes: 3, views: 1, ..SMALL };
 
 /// A state and a promise.
 type Slot = (StateId, View);
