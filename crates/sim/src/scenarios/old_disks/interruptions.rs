@@ -95,3 +95,41 @@ fn a_box_that_goes_back_under_its_connections_costs_no_answer() {
         require(found != Ok(Some("old".into())), &format!("a get finds {found:?}"))
     });
 }
+
+/// A witness hangs, so the round that secures what a get has found is still open when the lease ends.
+#[test]
+fn a_get_ends_by_its_deadline_though_a_lease_ends_while_it_is_secured() {
+    let adjust = |recipe: &mut Recipe| {
+        three(recipe);
+        (recipe.client.timing.step_limit, recipe.client.timing.hang_up_after) = (ms(1500), ms(1500));
+    };
+    play_on(adjust, async |pool, writer| {
+        let (story, reader) = (Story::new(pool, writer, Replica::POSITIONS), new_server(pool).await?);
+        story.tell(&[KillMender, Down(THIRD), Wait(3000), Put]).await?;
+        done(put(pool, &reader, 0).await)?;
+        story.tell(&[DieAt(LAGGING, swaps_head), Stall(WITNESS, 5000)]).await?;
+        let began = pool.world.now();
+        futures::join!(get(pool, &reader, 0), story.tell(&[Wait(50), Reset(OLD | LAGGING)])).1?;
+        let took = pool.world.now() - began;
+        require(took <= ms(600), &format!("a get takes {took:?}"))
+    });
+}
+
+#[test]
+fn commit_notes_are_durable_when_their_write_is_answered() {
+    play_on(three, async |pool, writer| {
+        let story = Story::new(pool, writer, Replica::POSITIONS);
+        story.tell(&[KillMender, Down(THIRD), Wait(2000)]).await?;
+        let map = pool.map().ok_or("there is no map")?;
+        for (who, replica) in [(OLD, Replica::A), (LAGGING, Replica::B)].repeat(3) {
+            story.tell(&[Put]).await?;
+            let note = pool.plan.location_hint(map.partitions[0].site(replica).ok_or("no site")?.array, 0);
+            let medium = story.the(who).medium.borrow();
+            require(
+                medium.earlier_words(note).all(|it| it == medium.word(note)),
+                "a power loss would undo a note",
+            )?;
+        }
+        Ok(())
+    });
+}
