@@ -13,12 +13,13 @@ While witnesses were built, twenty checks were weakened, most of them just after
 | `fcd5e871`, `2159bb95` | The audit of securing skipped boxes whose lists were changing, and watermarks. | It demands exposure by the former list of a joint map, and by the only list of a new series. Watermarks stay out: one is no answer, it covers no later view, and the read that it covers is audited. That is by reading. |
 | `810ef896` | The ledger took back any commit that an unexposed disk had lost. | It keeps those whose version a caller was told. An answer with no version, such as a plain put's, is still judged only by the history. |
 | `337844dd` | A restarted box of a bare pool had to wait only for witnesses that held the replica. | It must wait for both listed witnesses. The change had also counted every voter that was no witness as heard in an election, which is undone too. |
-| `6c70ad80`, `b118f87c` | Searches of an unnoticed old disk beside a move, a restart or stale states were dropped. | MODEL |
+| `6c70ad80`, `b118f87c` | Searches of an unnoticed old disk beside a move, a restart or stale states were dropped. | Each is searched to the end with one write, and passes: 1.9 million, 1.4 million and 45,000 worlds. Two walks with three writes, one with restarts and one with stale states and damage, passed 300,000 worlds each. |
 | `62688c30` | Restores were tested with 30 ms of skew. | The full skew is back, and [its bug](bug-versions-fall-across-a-restore.md) has a file. |
 | `21e57566`, `0e31de95` | A hold could last longer by any doubt that its server reported. | The doubt may not exceed the distance between the slowest and the fastest simulated clock. In a sale with clocks an hour off that is still wide. Both seeds are pinned. |
 | `10c4c75a`, `a3630bf5` | Two rows of untraced failures were deleted. | They are open again in [TESTING.md](../TESTING.md#open). "A server uses a freed array" did not show in 10,000 seeds, and its cause is unknown. |
 
-The stricter audits passed seeds 0 to 9,999, so they had hidden nothing there. None has a planted bug that only its stricter form would find.
+**The stricter audits, the bound on doubt and the shorter exemption are not in the tree yet.**
+The stricter audits passed seeds 0 to 9,999 on the store of `750bf086` with the fix for holds, so they had hidden nothing there. None has a planted bug that only its stricter form would find.
 
 ## The others
 
@@ -26,7 +27,7 @@ The stricter audits passed seeds 0 to 9,999, so they had hidden nothing there. N
 |---|---|---|
 | `7258fbfc`, `51e0fe59` | A bare pool that restarts with one empty disk waits for `trust-disk`. | The narrowing is struck, and it is an expected failure. To count the empty box as heard would open the pool. But that box may only have started without its disk, and another be old. |
 | `8c3c1c0f`, `12ef9746`, `21a84073` | The search's operator trusts disks unasked, which exempted them for good. | The exemption needs the operator's word to reach the box, and ends with that boot. The operator still acts unasked: see below. |
-| `a3630bf5` | The limit on hot puts became an expected failure with no ceiling. | It still fails, untraced: the p99 is 21.7 to 24.6 round trips on 11 seeds and 32.5 on one, against 21. A second test has a ceiling. |
+| `a3630bf5` | The limit on hot puts became an expected failure with no ceiling. | At `750bf086` the p99 was 21.7 to 24.6 round trips on 11 seeds and 32.5 on one, against 21. It has since fallen, and the test is plain again, but on the median of seven seeds. A second test has a ceiling. |
 | `a151d91d` | The clients' scripts got a timeout of 20 s. | Not part of this review. |
 | `44ca9675`, `51e0fe59` | A get from one follower beside a full one may be refused. | An expected failure. If the writer lived to answer, the get is served, which has a test now. |
 | `44ca9675` | After noise in the notes, a put could end in any way. | It does end unknown: an expected failure. The server meets the noise only after its swap. |
