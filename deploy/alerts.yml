@@ -37,7 +37,14 @@ groups:
         expr: max by (box) (ppool_witness_up) == 0
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "The witness {{ $labels.box }} does not answer, so the loss of one box may stop its keys"}
+        annotations: {summary: "The witness {{ $labels.box }} does not answer or has no notes, so the loss of one box may stop its keys"}
+
+      # Of a witness that is down, WitnessDown says more.
+      - alert: PartitionsFragile
+        expr: min(ppool_partitions_fragile) > 0 unless on () min(max by (box) (ppool_witness_up)) == 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} partitions lack the witnesses to outlast a box or a rack; see `ppool status`"}
 
       - alert: MenderDown
         expr: absent(ppool_mender_leading)
@@ -72,16 +79,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A box is over 80% full, or will be full within two days"}
 
+      # A rate needs two scrapes, which are a minute apart by default. The wait outlasts the window, so one burst does not page.
       - alert: CallsFailing
-        expr: sum by (word) (rate(ppool_gateway_errors_total{word=~"UNAVAILABLE|OOM|UNKNOWN|CORRUPT"}[1m])) > 0
-        for: 2m
+        expr: sum by (word) (rate(ppool_gateway_errors_total{word=~"UNAVAILABLE|OOM|UNKNOWN|CORRUPT"}[3m])) > 0
+        for: 4m
         labels: {severity: page}
         annotations: {summary: "Clients are getting {{ $labels.word }}"}
 
       - alert: CallsSlow
         expr: >
           histogram_quantile(0.99,
-            sum by (kind, le) (rate(ppool_gateway_command_seconds_bucket{kind=~"read|write"}[1m]))) > 0.002
+            sum by (kind, le) (rate(ppool_gateway_command_seconds_bucket{kind=~"read|write"}[3m]))) > 0.002
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The slowest 1% of {{ $labels.kind }}s take more than 2 ms"}

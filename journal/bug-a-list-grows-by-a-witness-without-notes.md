@@ -7,7 +7,13 @@ A script shows a plainer case: a new witness dies before it has notes, and the l
 
 **Cause.** A change began once a majority of the new list had notes, and the old list alone is such a majority.
 
-**This is open.** Commit 1459d59f has a trial, in which a list that only grows waits until most of the added witnesses have notes. Another seed then failed: a joint list named a witness that had left, and another witness lost its disk.
-That was not traced, so the trial is not in. Later changes have moved the dice, and the search no longer meets either case.
+**Fix.** Lists are chosen among the boxes that can be given notes, and a change begins only once each of those that it adds has its note.
+A list of two takes in a new member only once that has an active replica, as the voters do. So a newcomer that dies amid its first moves costs a bare pool nothing.
 
-**Test.** `a_witness_that_is_lost_before_it_has_notes_joins_no_list`, as an expected failure.
+Commit 1459d59f was a first trial, which only held back lists that grow. The search then showed the same mistake in a list that keeps its length (seed 571 of 1,000): a box that was being drained gave its place to one that was down.
+It now stays until a witness-only successor can have notes. To wait for members too kept drains from ending beside a dead box, so there the list shrinks.
+
+**Cost.** Such a drain waits until the successor is back, or is drained itself.
+
+**Tests.** `a_witness_that_is_lost_before_it_has_notes_joins_no_list`, `a_witness_that_is_lost_as_its_notes_are_first_read_joins_no_list`, `a_witness_that_is_drained_stays_until_its_successor_has_notes`,
+`a_newcomer_that_dies_before_it_holds_anything_costs_a_bare_pool_nothing`.

@@ -82,7 +82,8 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
     loop {
         let next_round = leader.next_round();
         let map = leader.node.map();
-        let laggards = tasks::laggards(&map, |partition| leader.present(partition));
+        let laggards =
+            tasks::laggards(&map, leader.node.era().unchecked_boxes(), |partition| leader.present(partition));
         let tallies = read_boards(leader, &map, &laggards, &mut meter).await;
         let now = leader.host().now();
         if laggards.is_empty() {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use fabric::{Broken, Flush, Link};
 use layout::{BoxId, Map, Partition, PartitionId, Site, TaskState, TaskTag, WorkBoard};
-use protocol::{CatchUp, Fenced, Group, OwnDisk, Replica, ReplicaSet};
+use protocol::{BoxSet, CatchUp, Fenced, OwnDisk, Replica, ReplicaSet};
 
 /// One replica of one partition.
 pub type Target = (PartitionId, Replica);
@@ -70,14 +70,14 @@ pub fn awaits_company(Partition { membership, .. }: &Partition) -> bool {
     Replica::POSITIONS.into_iter().all(is_catching_up) && Replica::POSITIONS.into_iter().any(is_unfenced)
 }
 
-/// The replicas that are catching up, those of the weakest partitions first.
-pub fn laggards(map: &Map, present: impl Fn(&Partition) -> ReplicaSet) -> Vec<Laggard> {
+/// The replicas that are catching up, those of the weakest partitions first. The `unchecked` boxes count only among three.
+pub fn laggards(map: &Map, unchecked: BoxSet, present: impl Fn(&Partition) -> ReplicaSet) -> Vec<Laggard> {
     let mut laggards = Vec::new();
     for (id, partition) in map.each_partition() {
         let membership = &partition.membership;
         for (replica, site) in partition.replicas().filter(|&(it, _)| !membership.active().contains(it)) {
             let present = present(partition);
-            let is_in_reach = present.contains(replica) && Group::new(membership, 0).is_quorum(present);
+            let is_in_reach = present.contains(replica) && partition.serves(present, unchecked);
             let fenced = Fenced::shown_by(membership, replica);
             // A partition's replicas take turns, so that each partition soon has two that are active.
             let urgency = ((membership.active() & present).len(), replica);

@@ -63,12 +63,15 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
         return Some(());
     };
     let witnesses = member.witnesses;
+    let present = keepers(leader);
     let wanted = wanted(leader, &map, box_id, witnesses);
     let turned =
         leader.host().timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted));
     let Some(filled) = turned.await? else { return start_over(leader, &map, box_id, session).await };
     let next = if wanted != witnesses {
-        wanted.can_note(filled).then_some(wanted)?
+        // With a witness that has just fallen silent the list would need more answers, and have no more to give them.
+        let unfilled = (wanted.current() & present).minus(witnesses.current() | filled);
+        (wanted.can_note(filled) && (wanted.is_new() || unfilled.is_empty())).then_some(wanted)?
     } else if !witnesses.is_settled() {
         (session.shown().version >= map.version && witnesses.can_note(filled)).then_some(())?;
         if !witnesses.is_new() {
@@ -124,17 +127,13 @@ fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Wi
         let in_reach = lists::choose(map, box_id, |it| keepers.contains(it), |_| false);
         return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
     }
-    let list = lists::choose(map, box_id, |_| true, |it| presence(leader, map, it) == Presence::Gone);
+    let list = lists::revise(map, box_id, keepers, |it| presence(leader, map, it) == Presence::Gone);
     if !witnesses.is_settled() || list == witnesses.current() || list.is_empty() {
         return witnesses;
     }
     // A list that changes anyway need not wait for boxes that are out.
     let can_begin = Witnesses::of(list).can_note(keepers);
-    witnesses.join(if can_begin {
-        list
-    } else {
-        lists::choose(map, box_id, |_| true, |it| !keepers.contains(it))
-    })
+    witnesses.join(if can_begin { list } else { lists::revise(map, box_id, keepers, |_| true) })
 }
 
 /// Returns the boxes that have a note, among the box's witnesses and those that are `wanted`.

@@ -171,7 +171,8 @@ impl Worker {
     async fn read_boards(&self, node: &Node, outlook: &mut Outlook) {
         let (map, reach) = (node.map(), reach_of(node));
         let is_leased = |box_id| node.era().lease(box_id).is_some_and(|lease| lease.link.broken().is_none());
-        let mut laggards = tasks::laggards(&map, |partition| partition.on(is_leased));
+        let mut laggards =
+            tasks::laggards(&map, node.era().unchecked_boxes(), |partition| partition.on(is_leased));
         laggards
             .retain(|laggard| laggard.is_in_reach && !tasks::awaits_company(map.partition(laggard.target.0)));
         let read = async |laggard: &tasks::Laggard| {

@@ -51,7 +51,7 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
         return error;
     }
     let (summary, troubles) = match admin::status(host.clone(), addresses).await {
-        Ok(Status { catalog_failure: Some(failure), healthy: false, .. }) => {
+        Ok(Status { catalog_failure: Some(failure), is_whole: false, .. }) => {
             return anyhow!("{error:#}\n{failure}");
         }
         Ok(status) => (format!("{error:#}"), troubles(host, &status).await),

@@ -109,7 +109,7 @@ fn of_pool(health: Health) -> Vec<Family> {
         Family {
             name: "witness_up",
             kind: Gauge,
-            help: "1 if the witness-only box answers, as seen from this node",
+            help: "1 if the witness-only box answers with its notes, as seen from this node",
             samples: each(health.witnesses),
         },
         Family {
@@ -123,7 +123,12 @@ fn of_pool(health: Health) -> Vec<Family> {
             "Partitions short of an active replica",
             health.partitions.map(|it| it.at_risk),
         ),
-        count("partitions_down", "Partitions without a majority", health.partitions.map(|it| it.down)),
+        count("partitions_down", "Partitions whose keys are refused", health.partitions.map(|it| it.down)),
+        count(
+            "partitions_fragile",
+            "Partitions with three replicas, and too few witnesses to outlast a box or a rack",
+            health.partitions.map(|it| it.fragile),
+        ),
     ]
 }
 

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use fabric::{PoolFile, tcp};
+use fabric::{Host, PoolFile, tcp};
+use futures::future::join_all;
 use mender::admin::{self, BoxState, Status};
 
 const PAUSE: Duration = Duration::from_secs(2);
@@ -15,7 +16,7 @@ const PAUSE: Duration = Duration::from_secs(2);
 pub struct Health {
     /// Each box's address, and whether it serves. Empty until the first look has ended.
     pub boxes: Vec<(String, bool)>,
-    /// Each witness-only box's address, and whether it answers. Empty while no box shows a map.
+    /// Each witness-only box's address, and whether it answers with its notes. Empty until some box has shown a map.
     pub witnesses: Vec<(String, bool)>,
     /// For each box that serves, the share of its capacity that puts can take without meta.
     pub writable: Vec<(String, f64)>,
@@ -28,6 +29,7 @@ pub struct Partitions {
     all: u32,
     pub at_risk: u32,
     pub down: u32,
+    pub fragile: u32,
 }
 
 impl Health {
@@ -40,6 +42,7 @@ impl Health {
             all: status.partitions,
             at_risk: status.partitions_at_risk,
             down: status.partitions_down,
+            fragile: status.partitions_fragile,
         };
         let witnesses =
             status.witness_boxes.iter().map(|entry| (entry.address.clone(), entry.state == BoxState::Up));
@@ -51,16 +54,20 @@ impl Health {
         }
     }
 
-    /// No box shows a map, so none serves.
-    fn all_out(&self, addresses: &[String]) -> Health {
+    /// No box shows a map, so none serves. Notes cannot be judged then, so a witness is up if it answers.
+    async fn all_out(&self, host: &(dyn Host + 'static), addresses: &[String]) -> Health {
+        let dial = async |(address, _): &(String, bool)| {
+            (address.clone(), matches!(host.timeout(PAUSE, host.connect(address)).await, Some(Ok(_))))
+        };
         Health {
             boxes: addresses.iter().map(|address| (address.clone(), false)).collect(),
-            witnesses: Vec::new(),
+            witnesses: join_all(self.witnesses.iter().map(dial)).await,
             writable: Vec::new(),
             partitions: self.partitions.map(|Partitions { all, .. }| Partitions {
                 all,
                 at_risk: 0,
                 down: all,
+                fragile: 0,
             }),
         }
     }
@@ -73,15 +80,15 @@ pub fn watch(pool: PoolFile) -> Result<impl Fn() -> Health> {
     let shared = latest.clone();
     let look = async move || {
         let host = tcp::host(&pool).expect("the node made its own host from this file");
-        let mut addresses = pool.addresses();
+        let (mut addresses, mut health) = (pool.addresses(), Health::default());
         loop {
-            let status = admin::status(host.clone(), &addresses).await;
-            {
-                let mut health = shared.lock().expect("a panic aborts");
-                *health = status.map_or_else(|_| health.all_out(&addresses), |status| Health::of(&status));
-                // The map's boxes, which may by now be others than the pool file's.
-                addresses = health.boxes.iter().map(|(address, _)| address.clone()).collect();
-            }
+            health = match admin::status(host.clone(), &addresses).await {
+                Ok(status) => Health::of(&status),
+                Err(_) => health.all_out(&*host, &addresses).await,
+            };
+            // The map's boxes, which may by now be others than the pool file's.
+            addresses = health.boxes.iter().map(|(address, _)| address.clone()).collect();
+            *shared.lock().expect("a panic aborts") = health.clone();
             host.sleep(PAUSE).await;
         }
     };

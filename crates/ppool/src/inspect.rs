@@ -72,7 +72,7 @@ pub fn status(args: StatusArgs) -> Result<()> {
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
             let comparison = match &status {
-                Ok(status) if status.healthy => admin::compare(host.clone(), addresses, buckets_max).await,
+                Ok(status) if status.is_whole => admin::compare(host.clone(), addresses, buckets_max).await,
                 _ => Comparison::default(),
             };
             let doubts =
@@ -154,6 +154,12 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             output,
             "BEHIND    in {buckets_behind} of {buckets_compared} buckets that were compared, a box lacks writes until a mender copies them"
         )?;
+    } else if status.is_whole && status.partitions_fragile > 0 {
+        writeln!(
+            output,
+            "FRAGILE   every key has three copies, but {} in {partitions} lack the witnesses to outlast a box or a rack; switch none off",
+            status.partitions_fragile
+        )?;
     } else if status.healthy && !is_finished {
         writeln!(
             output,
@@ -170,7 +176,7 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     } else if *partitions_down > 0 {
         writeln!(
             output,
-            "DOWN      {partitions_down} in {partitions} keys cannot be used: two of their three boxes are out"
+            "DOWN      {partitions_down} in {partitions} keys cannot be used: two of their three boxes are out, or one and the witnesses of another"
         )?;
     } else {
         writeln!(output, "AT RISK   {partitions_at_risk} in {partitions} keys have only two copies")?;
@@ -192,9 +198,15 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     for admin::WitnessStatus { address, state, .. } in
         status.witness_boxes.iter().filter(|it| it.state != admin::BoxState::Up)
     {
+        let cure = match state {
+            admin::BoxState::Blank => {
+                "if a mender runs and gives it no notes, restart it on a new file of 1 MiB"
+            }
+            _ => "start it, if need be on a new file",
+        };
         writeln!(
             output,
-            "WITNESS   {address} is {state}; start it, if need be on a new file. Until then the loss of another box may stop its keys"
+            "WITNESS   {address} is {state}; {cure}. Until then the loss of another box may stop its keys"
         )?;
     }
     status.jobs.iter().try_for_each(|job| write_job(output, job))?;

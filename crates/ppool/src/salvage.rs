@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let report = admin::check(host.clone(), addresses).await?;
             buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
             unlisted = report.lost - buckets.len() as u64;
-            is_all_judged = admin::status(host.clone(), addresses).await?.healthy && report.has_read_all();
+            is_all_judged = admin::status(host.clone(), addresses).await?.is_whole && report.has_read_all();
         }
         let mut unsaid = None;
         let announce = |lost: admin::LostBucket| {

@@ -58,6 +58,7 @@ pub mod note;
 pub mod rank;
 pub mod recovery;
 mod replica;
+pub mod service;
 pub mod term;
 pub mod transaction;
 pub mod voters;

@@ -17,7 +17,8 @@
 //! 6. **Tick.** Each second the mender turns each box's page, and notes that on all witnesses. This mends a witness that
 //!    has gone back, and exposes any older image, whether or not it lacks an answer.
 //! 7. **A disk that fails** is formatted, once the other replicas have been found whole. The map then begins a new
-//!    **series** for the box, in which all earlier notches and notes count as damaged.
+//!    **series** for the box, in which all earlier notches and notes count as damaged. No page is turned until its list is
+//!    settled. Until then that list may be dropped with its notes, and an image that was pages ahead would pass by the next.
 //! 8. **A list changes** through a joint map: see [`Witnesses::join`].
 //!
 //! Every access to a notch or a note is flushed, and a note is never lowered.
@@ -108,6 +109,11 @@ impl Witnesses {
     /// Whether a notch is noted once `boxes` have it.
     pub fn can_note(self, boxes: BoxSet) -> bool {
         [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 >= list.len())
+    }
+
+    /// Whether a server can [secure](Securing) anything on a box that has passed, with these witnesses in reach.
+    pub fn can_secure(self, in_reach: BoxSet) -> bool {
+        !self.is_new() && self.can_note(in_reach)
     }
 
     /// Whether `boxes` have one of every set that [can note](Witnesses::can_note).
@@ -255,7 +261,7 @@ impl Securing {
     pub fn begin(pass: Pass, witnesses: Witnesses, seen: Notch) -> Securing {
         Securing {
             witnesses,
-            page_needed: pass.0.page.saturating_add(2),
+            page_needed: if witnesses.is_new() { 0 } else { pass.0.page.saturating_add(2) },
             seen: seen.max(pass.0),
             is_fresh: false,
             is_raised: false,
@@ -267,6 +273,9 @@ impl Securing {
     /// The same for rule 6.
     pub fn tick(pass: Pass, witnesses: Witnesses, seen: Notch) -> Securing {
         let securing = Securing::begin(pass, witnesses, seen);
+        if witnesses.is_new() {
+            return securing;
+        }
         Securing { page_needed: securing.page_needed.max(securing.seen.turned().page), ..securing }
     }
 

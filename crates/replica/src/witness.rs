@@ -8,7 +8,7 @@ use layout::BoxId;
 use protocol::{BoxSet, Verdict};
 
 use crate::lease::Lease;
-use crate::node::Node;
+use crate::node::{Era, Node};
 use crate::notch::{self, Passed, Patience, Witness};
 use crate::standing::Round;
 
@@ -39,6 +39,13 @@ impl Drop for Attendance<'_> {
         if links.get(&self.box_id).is_some_and(|link| Rc::ptr_eq(link, &self.link)) {
             links.remove(&self.box_id);
         }
+    }
+}
+
+impl Era {
+    /// The boxes on whose leases nothing can be secured.
+    pub fn unchecked_boxes(&self) -> BoxSet {
+        self.unchecked
     }
 }
 

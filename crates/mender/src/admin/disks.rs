@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use fabric::{Flush, Host};
 use layout::{BoxId, Scratch};
-use protocol::{Disk, Group, Replica, Verdict};
+use protocol::{Deadlock, Disk, Replica, Verdict};
 use replica::board;
 
 use super::common::{Error, PATIENCE};
@@ -34,16 +34,24 @@ fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
         })
     };
     let has_passed = |box_id| is(box_id, &|found, _| found.examined.verdict.pass().is_some());
+    let unchecked = map.members_that(|box_id, _| !has_passed(box_id));
     let has_data = |box_id| canvass.has_data(box_id);
     let waits = |(id, replica, _)| {
         let partition = map.partition(id);
-        let group = Group::new(&partition.membership, 0).with_unchecked(partition.on(|it| !has_passed(it)));
-        let counts = serves(box_id) && group.active().contains(replica);
+        let counts = serves(box_id) && has_passed(box_id) && partition.membership.active().contains(replica);
         !counts
             && partition.on(has_data).without(Replica::Incoming).len() >= 2
-            && !group.is_quorum(partition.on(serves))
+            && !partition.serves(partition.on(serves), unchecked)
     };
     has_data(box_id) && map.replicas_on(box_id).any(waits)
+}
+
+/// Whether a box's vote is needed, and all voters are there, so that no wait would bring an election.
+fn holds_up_election(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
+    let voters = canvass.map.voters;
+    canvass.roll().count(voters) == Err(Deadlock::Unchecked)
+        && voters.all().iter().all(|it| found(canvass, it).is_some())
+        && (voters.all() & canvass.roll().believed()).contains(box_id)
 }
 
 /// What speaks against a box's disk, and what else than an operator's word would end the wait.
@@ -79,8 +87,14 @@ pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) ->
         return Vec::new();
     }
     let advice = |(box_id, _, glance): &(BoxId, Disk, Glance)| {
-        let (objection, awaited) = objection(&canvass, *box_id).filter(|_| is_needed(&canvass, *box_id))?;
+        let (objection, awaited) = objection(&canvass, *box_id)?;
         let address = glance.address();
+        if !is_needed(&canvass, *box_id) {
+            return holds_up_election(&canvass, *box_id).then(|| format!(
+                "{address} {objection}. No mender can be elected without its vote. Unless the other boxes get their \
+                 disks back, run `ppool trust-disk {address} --accept-loss`."
+            ));
+        }
         Some(format!(
             "{address} {objection}. Some keys wait for {awaited}. If that is in vain, \
              `ppool trust-disk {address} --accept-loss` serves them from what is left."

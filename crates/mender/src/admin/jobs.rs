@@ -33,6 +33,8 @@ pub struct JobStatus {
     pub seconds_left: Option<u64>,
     /// How many ranges workers have claimed.
     pub ranges_running: u32,
+    /// How many replicas wait at a bucket that cannot be mended.
+    pub replicas_at_damage: u32,
     /// What holds it up, and what would let it go on.
     pub obstacle: Option<String>,
 }
@@ -44,7 +46,7 @@ pub async fn jobs(
     serving: &[&str],
     to_begin: usize,
 ) -> Vec<JobStatus> {
-    let laggards = tasks::laggards(map, |partition| partition.membership.members());
+    let laggards = tasks::laggards(map, protocol::BoxSet::EMPTY, |partition| partition.membership.members());
     if laggards.is_empty() && to_begin == 0 {
         return Vec::new();
     }
@@ -64,6 +66,7 @@ pub async fn jobs(
             buckets_per_s: tally.buckets_per_s,
             seconds_left: (tally.buckets_per_s > 0).then(|| buckets_left.div_ceil(tally.buckets_per_s)),
             ranges_running: tally.ranges_running,
+            replicas_at_damage: tally.damaged,
             obstacle: obstacle(tally, report.is_some(), begun),
         })
     };

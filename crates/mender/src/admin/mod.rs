@@ -15,6 +15,7 @@ mod recruit;
 mod remnants;
 mod request;
 mod salvage;
+mod service;
 mod status;
 
 pub use catalog::catalog_failure;

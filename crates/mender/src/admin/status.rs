@@ -3,25 +3,29 @@
 use std::fmt;
 use std::rc::Rc;
 
-use fabric::{ConnectError, Host, Link};
+use fabric::{Broken, ConnectError, Flush, Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier, WitnessBox};
 use meta::sweep::segment_table;
-use protocol::Replica;
+use protocol::{BoxSet, Replica};
 use replica::{Outlook, board};
 use serde::Serialize;
 
 use super::common::{Error, PATIENCE, visit};
 use super::jobs::{JobStatus, jobs};
+use super::service::Service;
 use crate::lists;
 use crate::placement::{self, Presence};
+use crate::session::Identity;
 
 /// Bytes are those on the boxes, so a value counts three times.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// Every partition has three active replicas on boxes that answer. Those may still [lag](super::compare()).
+    /// The pool is whole, and no partition is fragile for want of a witness that the pool has.
     pub healthy: bool,
-    /// The pool is small, and needs another witness-only box.
+    /// Every partition has three active replicas on boxes that serve. Those may still [lag](super::compare()).
+    pub is_whole: bool,
+    /// The pool is small, or has become so, and needs another witness-only box.
     pub lacks_witnesses: bool,
     /// The boxes that serve, and whose lists of witnesses are changing or are about to.
     pub lists_to_change: u32,
@@ -31,8 +35,12 @@ pub struct Status {
     pub writable_bytes: u64,
     pub map_version: u64,
     pub partitions: u32,
+    /// Those that are served, by only two replicas.
     pub partitions_at_risk: u32,
+    /// Those that are refused, for want of replicas or of witnesses.
     pub partitions_down: u32,
+    /// Those that have three replicas, and too few witnesses to be served by two after the loss of some box or rack.
+    pub partitions_fragile: u32,
     /// Those of which one rack has two replicas or more.
     pub partitions_sharing_a_rack: u32,
     pub replicas_active: u32,
@@ -78,7 +86,7 @@ pub struct BoxStatus {
     pub free_bytes: u64,
     /// The part of that which puts may use.
     pub free_list_bytes: u64,
-    /// What puts can still take, counting garbage that meta is yet to collect. At zero the box is full.
+    /// What puts can still take, counting garbage that a running meta is yet to collect. At zero the box is full.
     /// `None` if its space could not be read.
     pub room_bytes: Option<u64>,
     pub leases: u32,
@@ -90,6 +98,8 @@ pub enum BoxState {
     Up,
     /// Running, and waiting for a mender to let it in.
     Restarted,
+    /// A witness-only box that runs, and has no notes to show.
+    Blank,
     Unreachable,
     /// It answers, but has another secret, release or address than the pool file says.
     Rejected,
@@ -103,18 +113,21 @@ impl fmt::Display for BoxState {
 
 pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, Error> {
     let map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
-    let (boxes, witness_boxes) = futures::join!(
+    let (mut boxes, mut witness_boxes) = futures::join!(
         join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))),
         join_all(map.witness_boxes.iter().map(|(&box_id, it)| witness_status(&*host, &map, box_id, it))),
     );
+    let service = survey(&*host, &map, &mut boxes, &mut witness_boxes).await;
     let state = |box_id| map.members().zip(&boxes).find(|((id, _), _)| *id == box_id).map(|(_, it)| it.state);
-    let up = |partition: &Partition| partition.on(|box_id| state(box_id) == Some(BoxState::Up));
-    let is_whole = |partition: &&Partition| (up(partition) & partition.membership.active()).len() == 3;
-    let serves =
-        |partition: &&Partition| protocol::Group::new(&partition.membership, 0).is_quorum(up(partition));
+    let present = boxes_that(&map, &boxes, &witness_boxes, |state| state == BoxState::Up);
+    let up = map.members_that(|box_id, _| present.contains(box_id));
     let partitions = map.partitions.len() as u32;
-    let whole = map.partitions.iter().filter(is_whole).count() as u32;
-    let serving = map.partitions.iter().filter(|it| is_whole(it) || serves(it)).count() as u32;
+    let (whole, serving) = (service.partitions_whole(), service.partitions_served());
+    let partitions_fragile = service.partitions_fragile(BoxSet::EMPTY);
+    let lacks_witnesses = lists::lacks_witnesses(&map, present);
+    // No wait brings a witness that has yet to be added.
+    let at_best = up | map.witness_boxes.keys().copied().collect();
+    let fragile_at_best = if lacks_witnesses { service.partitions_fragile(at_best) } else { 0 };
     // A box that waits to be let in will get its share, so the pool is not at rest.
     let answers = |box_id| matches!(state(box_id), Some(BoxState::Up | BoxState::Restarted));
     // Only the leader knows how long a box has been out. But once it rebuilds one of its replicas, the others will follow.
@@ -153,14 +166,12 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),
-        lists_to_change: map
-            .members_that(|box_id, member| {
-                state(box_id) == Some(BoxState::Up) && lists::is_to_change(&map, box_id, member.witnesses)
-            })
-            .len() as u32,
-        lacks_witnesses: lists::lacks_witnesses(&map),
+        lists_to_change: up.iter().filter(|&box_id| lists::is_to_change(&map, box_id, present)).count()
+            as u32,
+        lacks_witnesses,
         witness_boxes,
-        healthy: whole == partitions,
+        healthy: whole == partitions && partitions_fragile <= fragile_at_best,
+        is_whole: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
         writable_bytes: boxes.iter().filter_map(writable).min().unwrap_or(0),
@@ -168,11 +179,46 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         partitions,
         partitions_at_risk: serving - whole,
         partitions_down: partitions - serving,
+        partitions_fragile,
         partitions_sharing_a_rack: map.partitions.iter().filter(shares_a_rack).count() as u32,
         replicas_active: boxes.iter().map(|it| it.replicas_active).sum(),
         moves_left: leaving.max((to_begin + moving).max(joining) as u32),
         boxes,
     })
+}
+
+fn boxes_that(
+    map: &Map,
+    boxes: &[BoxStatus],
+    witness_boxes: &[WitnessStatus],
+    wanted: fn(BoxState) -> bool,
+) -> BoxSet {
+    let states = boxes.iter().map(|it| it.state).chain(witness_boxes.iter().map(|it| it.state));
+    map.addresses().zip(states).filter(|it| wanted(it.1)).map(|((box_id, _), _)| box_id).collect()
+}
+
+/// Asks the witnesses, and corrects the state of each box that only seemed to be up.
+async fn survey<'a>(
+    host: &(dyn Host + 'static),
+    map: &'a Map,
+    boxes: &mut [BoxStatus],
+    witness_boxes: &mut [WitnessStatus],
+) -> Service<'a> {
+    let up = boxes_that(map, boxes, witness_boxes, |state| state == BoxState::Up);
+    let runs = |state| !matches!(state, BoxState::Unreachable | BoxState::Rejected);
+    let open = map.members_that(|box_id, _| up.contains(box_id));
+    let service = Service::survey(host, map, open, boxes_that(map, boxes, witness_boxes, runs)).await;
+    for ((box_id, _), status) in map.members().zip(boxes) {
+        if service.is_exposed(box_id) {
+            (status.state, status.replicas_active) = (BoxState::Restarted, 0);
+        }
+    }
+    for (&box_id, status) in map.witness_boxes.keys().zip(witness_boxes) {
+        if status.state == BoxState::Up && !service.has_its_notes(box_id) {
+            status.state = BoxState::Blank;
+        }
+    }
+    service
 }
 
 /// The box that answered first may be one that the mender cannot reach, or one that has left the pool.
@@ -193,7 +239,17 @@ async fn witness_status(
     it: &WitnessBox,
 ) -> WitnessStatus {
     let state = match host.timeout(PATIENCE, host.connect(&it.address)).await {
-        Some(Ok(_)) => BoxState::Up,
+        Some(Ok(link)) => {
+            // The mender gives no notes to a region that it has not named.
+            let found = host.timeout(PATIENCE, visit(host, &link, Identity::read(&link))).await;
+            let is_named = match found {
+                Some(Ok(found)) => {
+                    found.nameplate.is_some_and(|it| (it.pool, it.box_id) == (map.pool(), box_id))
+                }
+                found => matches!(found, Some(Err(Error::Refused(_)))),
+            };
+            if is_named { BoxState::Up } else { BoxState::Blank }
+        }
         Some(Err(ConnectError::Rejected { .. })) => BoxState::Rejected,
         _ => BoxState::Unreachable,
     };
@@ -222,13 +278,13 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         room_bytes: None,
         leases: 0,
     };
-    let look = async |link: Link| {
-        let admitted = member.admits(link.greeting().boot) && board::shown(&link).await.ok()?.is_open();
+    let look = async |link: &Link| {
+        let admitted = member.admits(link.greeting().boot) && board::shown(link).await.ok()?.is_open();
         let (Some(plan), true) = (map.geometry.plan(member.region_bytes), admitted) else {
             return Some(None);
         };
-        let holders = board::holders(&link).await.ok()?;
-        let table = match visit(host, &link, segment_table(&link, &plan)).await {
+        let holders = board::holders(link).await.ok()?;
+        let table = match visit(host, link, segment_table(link, &plan)).await {
             // Living servers have every lease slot. The box is up, but its space cannot be read.
             Err(Error::Refused(_)) => Vec::new(),
             table => table.ok()?,
@@ -240,7 +296,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         Some(Err(ConnectError::Rejected { .. })) => return BoxStatus { state: BoxState::Rejected, ..status },
         _ => return status,
     };
-    match host.timeout(PATIENCE, look(link)).await.flatten() {
+    match host.timeout(PATIENCE, look(&link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
         Some(Some((plan, holders, table))) => {
@@ -255,12 +311,29 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
                 status.free_bytes += segment.free_bytes();
                 status.free_list_bytes += segment.room_in(Tier::Put);
             }
-            // Where no meta has ever said otherwise, the free list is all there is.
+            // Without a meta that sweeps for puts, the free list is all there is.
             let outlook = Outlook::from_word(holders[META_SLOT as usize].acknowledged.0);
-            let room_bytes =
-                if outlook.beat == 0 { status.free_list_bytes } else { outlook.room_bytes(&plan, Tier::Put) };
-            status.room_bytes = (outlook.beat != 0 || !table.is_empty()).then_some(room_bytes);
+            let promised = (outlook.beat != 0).then(|| outlook.room_bytes(&plan, Tier::Put));
+            let listed = (!table.is_empty()).then_some(status.free_list_bytes);
+            let needs_sweeps = promised.zip(listed).is_some_and(|(promised, listed)| promised > listed);
+            let is_kept = !needs_sweeps || is_swept(host, &link, outlook).await;
+            status.room_bytes = promised.filter(|_| is_kept).or(listed);
         }
     }
     status
+}
+
+/// Whether a meta beats again before a rival would take the box from it.
+async fn is_swept(host: &(dyn Host + 'static), link: &Link, first: Outlook) -> bool {
+    let limit = meta::Config::default().take_over_after;
+    let next_beat = async {
+        loop {
+            host.sleep(limit / 20).await;
+            let outlook = Outlook::from_word(link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
+            if outlook.beat != first.beat {
+                return Ok::<_, Broken>(outlook.serves(Tier::Put));
+            }
+        }
+    };
+    host.timeout(limit, next_beat).await == Some(Ok(true))
 }

@@ -220,24 +220,37 @@ impl Goal<'_> {
         }
         if self.is_witness {
             return status.lists_to_change == 0
-                && self.joining.is_none_or(|new| find_witness(status, new).is_some_and(|it| !it.draining));
+                && self.joining.is_none_or(|new| {
+                    find_witness(status, new).is_some_and(|it| it.state == BoxState::Up && !it.draining)
+                });
         }
         // The mender plans no move to a box that is out, or for a partition that lacks one. So `moves_left` can be
         // zero although the new box has nothing yet.
         let has_share = |new| {
-            status.healthy
+            status.is_whole
                 && find(status, new).is_some_and(|entry| entry.state == BoxState::Up && !entry.draining)
         };
         status.moves_left == 0 && self.joining.is_none_or(has_share)
     }
 
-    /// The likely reason why nothing moves. The boxes do not show the mender's own reasons.
+    /// The likely reason why nothing moves.
     fn obstacle(self, status: &Status) -> String {
         if self.is_witness {
             return format!(
-                "{} boxes have yet to change their witnesses, which takes a mender and most of the old ones",
+                "{} boxes have yet to change their witnesses, which takes a mender, most of the old ones, and the new ones",
                 status.lists_to_change
             );
+        }
+        let reported =
+            status.jobs.iter().filter(|job| job.replicas_at_damage > 0).find_map(|job| job.obstacle.as_ref());
+        if let Some(obstacle) = reported {
+            let is_down = self
+                .leaving
+                .and_then(|old| find(status, old))
+                .is_some_and(|it| it.state == BoxState::Unreachable);
+            let advice =
+                if is_down { ". If the old box's disk is gone for good, say so with --lost" } else { "" };
+            return format!("{obstacle}{advice}");
         }
         if status.boxes.iter().any(|entry| entry.state != BoxState::Up) {
             return "moves wait for boxes that do not serve; bring those back, or replace them".into();

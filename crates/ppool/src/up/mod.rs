@@ -194,7 +194,7 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
         );
         let lacks_a_box = status.boxes.iter().any(|entry| matches!(entry.state, BoxState::Unreachable));
         ensure!(
-            status.healthy || lacks_a_box || began.elapsed() > HEALTH_WAIT,
+            status.is_whole || lacks_a_box || began.elapsed() > HEALTH_WAIT,
             "some replicas are catching up"
         );
         let witnesses = status.witness_boxes.into_iter().map(|entry| entry.address);

@@ -120,6 +120,49 @@ fn the_rules_are_valid() {
     }
 }
 
+/// Steady errors must page, and one burst must not.
+#[test]
+fn calls_are_judged_at_the_default_scrape_interval() {
+    if installed("promtool", &["promtool", "--version"]).is_none() {
+        return;
+    }
+    let series = [
+        (r#"ppool_gateway_errors_total{word="OOM"}"#, "0+5x30"),
+        (r#"ppool_gateway_errors_total{word="UNKNOWN"}"#, "0 0 9+0x28"),
+        (r#"ppool_gateway_command_seconds_bucket{kind="read",le="0.01"}"#, "0+0x30"),
+        (r#"ppool_gateway_command_seconds_bucket{kind="read",le="+Inf"}"#, "0+5x30"),
+    ];
+    let fired = r#"group by (alertname, word) (last_over_time(ALERTS{alertstate="firing", alertname=~"Calls.*"}[20m]))"#;
+    let expected = [r#"{alertname="CallsFailing", word="OOM"}"#, r#"{alertname="CallsSlow"}"#];
+    let test = json!({
+        "interval": "1m",
+        "input_series": series.map(|(series, values)| json!({"series": series, "values": values})),
+        "promql_expr_test": [{
+            "expr": fired,
+            "eval_time": "20m",
+            "exp_samples": expected.map(|labels| json!({"labels": labels, "value": 1})),
+        }],
+    });
+    let directory = testkit::scratch();
+    let file = directory.path().join("alerts-test.json");
+    // Rules are not evaluated at the very moment of a scrape.
+    let tests = json!({"rule_files": [RULES], "evaluation_interval": "50s", "tests": [test]});
+    fs::write(&file, tests.to_string()).unwrap();
+    succeeds(Command::new("promtool").args(["test", "rules"]).arg(file));
+}
+
+#[test]
+fn a_box_and_the_witness_are_an_outage() {
+    let Some(watched) = Watched::start() else { return };
+    ["mender0", "witness0", "box0"].into_iter().for_each(|name| watched.pool.kill(name));
+    let alerts = ["BoxDown", "CallsFailing", "MenderDown", "NodeDown", "PartitionsDown", "WitnessDown"];
+    watched.expect(MINUTES, &alerts);
+    ["box1", "box2"].into_iter().for_each(|name| watched.pool.kill(name));
+    let is_up = |(series, value): (&String, &f64)| series.starts_with("ppool_box_up") && *value > 0.0;
+    eventually("meta has seen all boxes go", || !watched.scrape().iter().any(is_up));
+    watched.expect(MINUTES, &alerts);
+}
+
 #[test]
 fn a_witness_that_is_down_is_reported_though_all_keys_serve() {
     let Some(mut watched) = Watched::start() else { return };

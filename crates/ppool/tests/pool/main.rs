@@ -18,6 +18,7 @@ mod extremes;
 mod format;
 mod gateway;
 mod growth;
+mod health;
 mod init;
 mod library;
 mod limits;

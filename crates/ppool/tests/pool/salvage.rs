@@ -150,3 +150,22 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
         assert!(put.unwrap().unwrap() > before[1]);
     });
 }
+
+#[test]
+fn replace_box_says_that_it_waits_at_a_lost_bucket() {
+    let mut pool = Pool::start(&["--box-size", "16M", "--keys", "1024"]);
+    let map = with_server(&pool, async |server| Map::clone(&server.node().map()));
+    pool.run(&["put", "lost", &"old".repeat(300)]);
+    eventually("every copy has landed", || pool.check()["lagging"] == 0);
+    pool.kill("mender0");
+    (0..3).for_each(|box_id| damage(&pool, &map, box_id, "lost", Part::Value));
+    pool.revive("mender0");
+    let (old, new) = (pool.node("box0").addr, free_address());
+    pool.spawn_box("new", &new);
+    eventually("it gives the reason", || {
+        let output = finish(&mut pool.command(&["replace-box", &old, &new, "--wait", "2"]));
+        let said = String::from_utf8_lossy(&output.stderr);
+        println!("{said}");
+        said.contains("wait at a damaged bucket")
+    });
+}

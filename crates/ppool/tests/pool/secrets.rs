@@ -28,7 +28,7 @@ fn the_secret_is_changed_one_node_at_a_time_with_no_failed_call() {
         succeeds(&mut get_with_former());
         pool.run(step);
         // Servers that know the new secret meet boxes that do not, and the other way round.
-        for name in ["mender0", "box0", "box1", "meta0", "box2"] {
+        for name in ["mender0", "box0", "box1", "meta0", "box2", "witness0"] {
             pool.kill(name);
             pool.revive(name);
             pool.wait_until_healthy();

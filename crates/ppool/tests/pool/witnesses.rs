@@ -178,7 +178,10 @@ fn a_box_restarts_and_is_let_in_while_the_witness_is_down() {
     pool.redis().write(0..KEYS, 0, BYTES);
     kill(&pool, &["witness0", "box0"]);
     pool.revive("box0");
-    pool.wait_until_healthy();
+    eventually("every key has three copies", || {
+        let status = pool.status();
+        status["is_whole"] == true && status["moves_left"] == 0
+    });
     assert_serves(&pool, 0);
     kill(&pool, &BOXES);
     revive(&mut pool, &BOXES);

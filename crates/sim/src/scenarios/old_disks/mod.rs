@@ -2,8 +2,10 @@
 
 mod images;
 mod interruptions;
+mod lists;
 mod outages;
 mod refills;
+mod reports;
 mod small_pools;
 mod storms;
 mod story;
@@ -40,6 +42,11 @@ fn five(recipe: &mut Recipe) {
 fn bare(recipe: &mut Recipe) {
     three(recipe);
     recipe.has_witness_boxes = false;
+}
+
+fn bare_with_a_spare(recipe: &mut Recipe) {
+    bare(recipe);
+    recipe.spares = 1;
 }
 
 async fn new_server(pool: &Rc<Pool>) -> Result<Caller, String> {

@@ -70,3 +70,44 @@ fn a_small_pool_outlasts_any_rack() {
         outlasts(boxes, racks, (0..racks).map(|rack| (rack..boxes).step_by(racks).collect()).collect());
     }
 }
+
+/// A fourth box is being filled when it is lost with the mender, and with a box whose replica was to stay.
+fn lose_two_boxes_amid_a_move(witness_boxes: usize) {
+    let adjust = |recipe: &mut Recipe| {
+        bare(recipe);
+        (recipe.spares, recipe.racks, recipe.more_witness_boxes) = (1, 0, witness_boxes);
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (4, 4);
+    };
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        put_all(pool, &caller).await?;
+        let spare = pool.network.boxes[3].clone();
+        ask(pool, Wish::Pace { bytes_per_s: Some(1) }).await?;
+        ask(pool, Wish::Add { address: spare.address.clone(), rack: String::new() }).await?;
+        pool.world.sleep(ms(6000)).await;
+        let is_set = |it: &mender::admin::Status| {
+            let newcomer = &it.boxes[3];
+            (it.lists_to_change, it.lacks_witnesses) == (0, witness_boxes < 2)
+                && (newcomer.replicas > 0 && newcomer.replicas_active == 0)
+        };
+        reports::status_shows(pool, is_set).await?;
+        kill_all(pool, Role::Mender);
+        [&spare, &pool.network.boxes[2]].into_iter().for_each(|it| it.lose_power(&pool.world));
+        let (map, newcomer) = (pool.map().ok_or("there is no map")?, new_server(pool).await?);
+        for name in map.each_partition().map(|it| name_in(&map, it.0)) {
+            let put =
+                async || newcomer.server.put(name.clone(), "v").await.map_err(|it| format!("{name}: {it}"));
+            pool.eventually(ms(5000), put).await?;
+        }
+        reports::status_shows(pool, |it| it.partitions_down == 0).await
+    });
+}
+
+#[test]
+fn a_pool_with_the_witnesses_that_status_asks_for_outlasts_two_boxes_amid_a_move() {
+    lose_two_boxes_amid_a_move(2);
+}
+
+#[test]
+fn a_newcomer_that_dies_before_it_holds_anything_costs_a_bare_pool_nothing() {
+    lose_two_boxes_amid_a_move(0);
+}

@@ -5,11 +5,6 @@ use super::super::growth::{
 };
 use super::*;
 
-fn bare_with_a_spare(recipe: &mut Recipe) {
-    bare(recipe);
-    recipe.spares = 1;
-}
-
 fn four_that_rebuild(recipe: &mut Recipe) {
     four(recipe);
     recipe.mender.rebuild_after = ms(1000);
@@ -108,24 +103,5 @@ fn a_trusted_disk_from_before_a_doubling_serves() {
         start_growing_mender(pool);
         has_doubled(pool).await?;
         story.tell(&[Wait(5000), GoBack, Wait(2000), KEEP_ONE, Trust(OLD), Served, Up(THIRD), Recovers]).await
-    });
-}
-
-/// A known issue. With it the lists need two answers for each write, and still have only two witnesses to give them.
-#[test]
-#[should_panic(expected = "Served: a call ended as")]
-fn a_witness_that_is_lost_before_it_has_notes_joins_no_list() {
-    play_on(bare_with_a_spare, async |pool, caller| {
-        let story = Story::new(pool, caller, Replica::POSITIONS);
-        let spare = story.the(SPARE).clone();
-        let lost = upon(pool, move |pool, access, _| {
-            let is_added = map_written(access).is_some_and(|map| !map.witness_boxes.is_empty());
-            is_added
-                .then(|| pool.network.cut(None, Some(spare.process()), pool.world.now() + ms(600_000)))
-                .is_some()
-        });
-        story.tell(&[Put, AddWitness(SPARE)]).await?;
-        lost.await?;
-        story.tell(&[Wait(8000), Down(THIRD), Wait(1000), Served]).await
     });
 }

@@ -7,11 +7,6 @@ fn with_a_spare(recipe: &mut Recipe) {
     recipe.spares = 1;
 }
 
-fn bare_with_a_spare(recipe: &mut Recipe) {
-    bare(recipe);
-    recipe.spares = 1;
-}
-
 // The lagging box hears nothing of the write, so only the witness can expose the image.
 stories! {
     a_witness_that_has_gone_back_is_mended(three):
