@@ -5,10 +5,11 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use fabric::Flush;
-use futures::future::{join_all, try_join_all};
+use futures::future::{Either, join_all, select, try_join_all};
 use layout::{BoxId, Bucket, LevelLimit, Map, Partition, PartitionId, Scratch};
 use replica::{Fault, Step};
 
@@ -88,6 +89,24 @@ fn narrow(leader: &Leader, level: u8) -> Vec<BoxId> {
 
 async fn widen_all(leader: &Leader<'_>, level: u8) -> Result<(), Setback> {
     join_all(narrow(leader, level).into_iter().map(|it| widen(leader, it, level))).await.into_iter().collect()
+}
+
+/// Widens the boxes that come during `splits`, which may be waiting for the very room that they bring.
+async fn widen_meanwhile<T>(leader: &Leader<'_>, level: u8, splits: impl Future<Output = T>) -> T {
+    let mut splits = pin!(splits);
+    loop {
+        if let Some(outcome) =
+            leader.host().timeout(leader.config.round_every * REST_ROUNDS, &mut splits).await
+        {
+            return outcome;
+        }
+        // The next round reports a failure.
+        if let Either::Left((outcome, widening)) = select(&mut splits, pin!(widen_all(leader, level))).await {
+            // It may be amid a change of the map.
+            let _ = widening.await;
+            return outcome;
+        }
+    }
 }
 
 /// One word of each box that answers.
@@ -219,16 +238,20 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let splitting: Vec<_> = broods.iter().map(Brood::partition).collect();
     await_fences(leader, &splitting).await;
 
-    let mut outcomes = Vec::new();
-    // The workers take the partitions in this order too.
-    for brood in &broods {
-        if brood.await_workers().await.is_none() {
-            break;
+    let finish_all = async {
+        let mut outcomes = Vec::new();
+        // The workers take the partitions in this order too.
+        for brood in &broods {
+            if brood.await_workers().await.is_none() {
+                break;
+            }
         }
-    }
-    for broods in broods.chunks(PARTITIONS_AT_ONCE) {
-        outcomes.extend(join_all(broods.iter().map(Brood::finish)).await);
-    }
+        for broods in broods.chunks(PARTITIONS_AT_ONCE) {
+            outcomes.extend(join_all(broods.iter().map(Brood::finish)).await);
+        }
+        outcomes
+    };
+    let outcomes = widen_meanwhile(leader, map.level(), finish_all).await;
     let finished: Vec<_> =
         splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
     if finished.is_empty() {
