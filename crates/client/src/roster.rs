@@ -1,8 +1,8 @@
 //! How gateways find each other. They never connect to one another, so they meet on the boxes.
 //!
-//! At each **beat** a gateway reads a table in the scratch space of the first few boxes, and writes its own **card**
-//! there. A card that has stopped changing is a dead gateway's. Nothing here can make an answer wrong: the roster
-//! only decides where clients are sent.
+//! At each **beat** a gateway reads a table in the scratch space of the first few boxes that it reaches, and writes its
+//! own **card** on all. A card that has stopped changing is a dead gateway's. Nothing here can make an answer wrong: the
+//! roster only decides where clients are sent.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 
 use crate::server::Server;
 
-/// How many boxes carry the cards.
+/// How many tables a gateway reads.
 const BOARDS: usize = 3;
 /// A gateway counts as dead once its card has been the same for this many beats.
 const BEATS_UNTIL_DEAD: u32 = 5;
@@ -66,6 +66,7 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
             return None;
         }
         self.beat += 1;
+        let mut chosen = BTreeMap::new();
         for (lease, table) in tables {
             let writers: Vec<Option<u64>> = table.iter().map(|entry| Some(entry.as_ref()?.0)).collect();
             table.into_iter().flatten().for_each(|entry| self.note(entry, now));
@@ -73,26 +74,39 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
                 |id| self.peers.get(&id).is_some_and(|peer| peer.changed_at.is_some_and(is_recent));
             if let Some(place) = self.choose_place(lease.box_id, &writers, is_alive) {
                 self.places.insert(lease.box_id, place);
-                let entry = layout::seal(&(self.id, self.beat, card));
-                assert!(entry.len() <= Scratch::CARD_BYTES, "a card fits its place");
-                lease.link.write(Scratch::of(lease.link.greeting()).card(place), &entry, Flush::No);
+                chosen.insert(lease.box_id, place);
             }
         }
+        self.show(card, &chosen);
         self.peers.retain(|_, peer| is_recent(peer.listed_at));
         let living = self.peers.values().filter(|peer| peer.changed_at.is_some_and(is_recent));
         Some(living.map(|peer| &peer.card).collect())
     }
 
-    /// How many partitions this server cannot serve, as it reaches fewer than two of their boxes.
+    /// Writes the card in its `chosen` places, and unasked in the first of those on the other boxes. A gateway that is cut
+    /// off from the first few boxes reads later ones, and would otherwise take all others for dead.
+    fn show(&self, card: &C, chosen: &BTreeMap<BoxId, usize>) {
+        let entry = layout::seal(&(self.id, self.beat, card));
+        assert!(entry.len() <= Scratch::CARD_BYTES, "a card fits its place");
+        for lease in self.server.node().era().leases() {
+            let scratch = Scratch::of(lease.link.greeting());
+            let place = chosen.get(&lease.box_id).or(chosen.values().next().filter(|_| lease.is_prompt()));
+            if let Some(place) = place.and_then(|place| place.checked_rem(scratch.cards)) {
+                lease.link.write(scratch.card(place), &entry, Flush::No);
+            }
+        }
+    }
+
+    /// How many partitions this server cannot serve, as it reaches too few of their boxes or of those boxes' witnesses.
     pub fn partitions_out_of_reach(&self) -> u32 {
         let era = self.server.node().era();
-        let is_reached = |&box_id: &BoxId| {
+        let is_reached = |box_id: BoxId| {
             era.lease(box_id).is_some_and(|lease| {
                 lease.link.broken().is_none()
                     && lease.lateness().is_none_or(|late| late < Self::BEAT * BEATS_UNTIL_OUT)
             })
         };
-        era.map.each_partition().filter(|(_, it)| it.active_boxes().filter(is_reached).count() < 2).count()
+        era.map.partitions.iter().filter(|it| !it.serves(it.on(is_reached), era.unchecked_boxes())).count()
             as u32
     }
 

@@ -59,6 +59,9 @@ impl Reply {
         "UNAVAILABLE this connection holds more memory than the gateway can spare; nothing was changed, try again",
     );
     /// Short, for a stop may have to deliver millions of these.
+    pub const NOT_CONNECTED: Reply = Reply::fixed_error(
+        "UNAVAILABLE this gateway has not reached the pool yet; nothing was changed, try again",
+    );
     pub const STOPPING: Reply = Reply::fixed_error("UNAVAILABLE gateway stopping; try another");
     pub const DROPPED: Reply =
         Reply::fixed_error("UNKNOWN the command has run, but the gateway had no memory to keep its reply");

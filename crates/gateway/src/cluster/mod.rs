@@ -33,7 +33,7 @@ const BEATS_UNTIL_SAID: u32 = 3;
 /// missed it. Until then they would not list its keys.
 const BEATS_UNTIL_TOLD: u32 = 5;
 
-const CLUSTER_DOWN: Reply = Reply::fixed_error(
+pub const CLUSTER_DOWN: Reply = Reply::fixed_error(
     "CLUSTERDOWN this gateway is cut off from the key's boxes; nothing was changed, try another",
 );
 
@@ -164,7 +164,12 @@ impl Redirector {
     #[inline]
     pub fn reword(&self, reply: Reply) -> Reply {
         let is_cut_off = self.map.as_ref().is_some_and(|map| map.is_cut_off(map.own()));
-        if is_cut_off && reply == Reply::from(Error::Unavailable) { CLUSTER_DOWN } else { reply }
+        let has_never_joined = self.map.is_some() && reply == Reply::NOT_CONNECTED;
+        if has_never_joined || (is_cut_off && reply == Reply::from(Error::Unavailable)) {
+            CLUSTER_DOWN
+        } else {
+            reply
+        }
     }
 
     /// Follows the commands that name no keys, as they arrive.

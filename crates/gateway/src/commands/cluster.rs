@@ -7,7 +7,7 @@ use bytes::Bytes;
 use client::HashSlot;
 
 use super::subcommand::bad_subcommand;
-use crate::cluster::{Card, Cluster, KnownMap, SlotMap};
+use crate::cluster::{CLUSTER_DOWN, Card, Cluster, KnownMap, SlotMap};
 use crate::reply::{Answer, Reply};
 use crate::session::Session;
 use crate::words::lowercase;
@@ -45,7 +45,12 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 fn tell(session: &mut Session) -> Result<Arc<SlotMap>, Reply> {
-    let map = cluster_of(session)?.map_for_client();
+    let (cluster, worker) = (cluster_of(session)?, &session.store.worker);
+    // It knows of no other gateway, so its map would make the client forget them.
+    if worker.server.get().is_none() && worker.now() > worker.started_at + worker.timeout {
+        return Err(CLUSTER_DOWN);
+    }
+    let map = cluster.map_for_client();
     session.known_map = KnownMap::new(&map);
     Ok(map)
 }

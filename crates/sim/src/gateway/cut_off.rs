@@ -126,9 +126,39 @@ fn a_gateway_that_is_cut_off_from_some_partitions_gives_up_its_hash_slots() {
     play(5, 1..4);
 }
 
-/// A known issue. The others meet on the first three boxes, so it takes them for dead.
 #[test]
-#[should_panic(expected = "a key is refused that other gateways could serve")]
+fn a_gateway_without_a_box_and_the_witness_gives_up_its_hash_slots() {
+    play_on(3, async |cluster, victim| {
+        let Pool { world, network, .. } = &*cluster.pool;
+        for model in [&network.boxes[0], &network.witnesses[0]] {
+            let gateway = cluster.gateways[victim].process.clone();
+            network.cut(Some(gateway), Some(model.process()), world.now() + ms(600_000));
+        }
+        world.sleep(ms(3000)).await;
+        cluster.expect_homes(Some(victim)).await
+    });
+}
+
+#[test]
+fn a_gateway_that_starts_cut_off_sends_its_clients_away() {
+    play_on(3, async |mut cluster, victim| {
+        let pool = cluster.pool.clone();
+        cluster.gateways[victim].process.pause_until(pool.world.now() + ms(600_000));
+        cluster.gateways[victim] = start_gateway(&pool, victim, 1, Some(victim as u16)).remove(0);
+        pool.network.cut(
+            Some(cluster.gateways[victim].process.clone()),
+            None,
+            pool.world.now() + ms(600_000),
+        );
+        pool.world.sleep(ms(3000)).await;
+        cluster.expect_homes(Some(victim)).await?;
+        let map = cluster.ask(victim, "CLUSTER SLOTS".into()).await;
+        map.starts_with("-CLUSTERDOWN").then_some(()).ok_or(format!("it gives clients the map {map}"))
+    });
+}
+
+/// The others read only the first three boxes.
+#[test]
 fn a_gateway_that_reaches_only_later_boxes_sends_its_clients_away() {
     play(5, 0..3);
 }
