@@ -56,11 +56,15 @@ pub fn is_to_change(map: &Map, box_id: BoxId, present: BoxSet) -> bool {
 /// as one that is gone.
 pub fn revise(map: &Map, box_id: BoxId, present: BoxSet, gone: impl Fn(BoxId) -> bool) -> BoxSet {
     let current = map.member(box_id).map_or(BoxSet::EMPTY, |member| member.witnesses.current());
-    // A third witness makes each note need two. So, as with votes, a newcomer must hold something before its death can cost that.
-    let newcomers =
-        map.members_that(|it, member| current.len() <= 2 && !map.is_serving(it, BootId(member.boot)));
-    let present = present.minus(newcomers.minus(current));
-    choose(map, box_id, |_| true, |it| !present.contains(it) && (gone(it) || !current.contains(it)))
+    let among = |present: BoxSet| {
+        choose(map, box_id, |_| true, |it| !present.contains(it) && (gone(it) || !current.contains(it)))
+    };
+    // A longer list needs more answers, and its maps would hold up the first moves. So, as with votes, a newcomer must hold
+    // something before a list grows by it.
+    let newcomers = map.members_that(|it, member| !map.is_serving(it, BootId(member.boot))).minus(current);
+    let (with_them, without) = (among(present), among(present.minus(newcomers)));
+    let only_grows = with_them.len() > current.len() && without.len() >= current.len();
+    if only_grows || current.len() <= 2 { without } else { with_them }
 }
 
 /// The longest list of `eligible` boxes that the loss of no other rack leaves without a majority, or else the one that

@@ -52,6 +52,7 @@ fn a_dead_box_leaves_the_lists_until_it_is_back() {
     let adjust = |recipe: &mut Recipe| {
         three(recipe);
         (recipe.boxes, recipe.racks, recipe.mender.rebuild_after) = (6, 3, ms(1000));
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (4, 4);
     };
     play_on_seeds(3, adjust, async |pool, _| {
         let map = lose_a_box(pool).await?;
