@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
@@ -11,9 +12,13 @@ use tokio_rustls::{client, server};
 
 use super::handshake::{Credentials, Failure, Role, Welcome};
 use super::mac::{Signer, Verifier};
+use super::names;
 use super::stream::Stream;
 use crate::pool_file::PoolFile;
 use crate::tls::{TlsAcceptor, TlsConnector, TlsError, TlsFiles};
+
+/// For each stage of connecting.
+const STAGE_LIMIT: Duration = Duration::from_secs(1);
 
 /// One end of a connection whose handshake is done.
 pub struct Connection {
@@ -33,6 +38,7 @@ pub(super) struct Connector {
 impl Connector {
     pub fn new(pool: &PoolFile) -> Result<Connector, TlsError> {
         let tls = pool.tls.as_ref().map(TlsFiles::connector).transpose()?;
+        names::learn(&Vec::from_iter(pool.boxes.iter().chain(&pool.witnesses).map(|it| it.address.as_str())));
         Ok(Connector { credentials: Credentials::new(pool), tls })
     }
 
@@ -51,7 +57,8 @@ impl Connector {
         credentials: &Credentials,
         address: &str,
     ) -> Result<(Connection, Welcome), Failure> {
-        let mut socket = TcpStream::connect(address).await?;
+        let found = names::resolve(address, STAGE_LIMIT).await?;
+        let mut socket = in_time(async { Ok(names::dial(&found).await?) }).await?;
         // While a box on this machine is down, the kernel may pick its port for our end, and so connect the
         // socket to itself.
         if socket.local_addr()? == socket.peer_addr()? {
@@ -59,18 +66,23 @@ impl Connector {
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
         tune_for_latency(&socket)?;
-        let mut handshake = credentials.exchange_hellos(&mut socket, Role::Server).await?;
+        let mut handshake = in_time(credentials.exchange_hellos(&mut socket, Role::Server)).await?;
         let mut stream: Box<dyn Stream> = match &self.tls {
             None => Box::new(socket),
             Some(tls) => {
-                let stream = Box::pin(start_tls(tls, address, socket)).await?;
+                let stream = in_time(Box::pin(start_tls(tls, address, socket))).await?;
                 handshake.bind_to_tls(exported_key(stream.get_ref().1)?);
                 Box::new(stream)
             }
         };
-        let (welcome, signer, verifier) = handshake.finish_as_server(&mut *stream, address).await?;
+        let (welcome, signer, verifier) = in_time(handshake.finish_as_server(&mut *stream, address)).await?;
         Ok((Connection { stream, signer, verifier }, welcome))
     }
+}
+
+pub(super) async fn in_time<T>(stage: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    let late = |_| io::Error::other(format!("no answer within {STAGE_LIMIT:?}"));
+    tokio::time::timeout(STAGE_LIMIT, stage).await.map_err(late)?
 }
 
 async fn start_tls(

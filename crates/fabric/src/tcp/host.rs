@@ -1,14 +1,13 @@
 //! The [`Host`] of a real machine.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::rc::Rc;
 use std::sync::{LazyLock, Mutex};
 use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use super::card_driver::CardDriver;
-use super::connection::Connector;
+use super::connection::{Connector, in_time};
 use super::driver::drive;
 use super::handshake::Failure;
 use super::tasks::spawn;
@@ -19,12 +18,12 @@ use crate::pool_file::PoolFile;
 use crate::time::Time;
 use crate::tls::TlsError;
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(1);
-
 /// The addresses whose rejection this process has logged, and that it has not reached since.
 static REJECTIONS_LOGGED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// This thread's host. Call it inside [`block_on`](super::block_on).
+///
+/// The first call in a process blocks until most names in the pool file have been looked up.
 pub fn host(pool: &PoolFile) -> Result<Rc<dyn Host>, TlsError> {
     Ok(Rc::new(TcpHost { timers: Timers::current(), connector: Rc::new(Connector::new(pool)?) }))
 }
@@ -90,7 +89,7 @@ impl Host for TcpHost {
 
 async fn connect(connector: &Connector, address: String) -> Result<Link, ConnectError> {
     let open = async {
-        let (connection, welcome) = in_time(connector.connect(&address)).await?;
+        let (connection, welcome) = connector.connect(&address).await?;
         let (link, port) = Link::new(welcome.greeting);
         if welcome.by_rdma {
             let driver = in_time(Box::pin(CardDriver::join(connection, welcome.greeting))).await?;
@@ -104,11 +103,6 @@ async fn connect(connector: &Connector, address: String) -> Result<Link, Connect
         Failure::Rejected(reason) => ConnectError::Rejected { address, reason },
         Failure::Io(error) => ConnectError::Unreachable { address, reason: error.to_string() },
     })
-}
-
-async fn in_time<T>(stage: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-    let late = |_| io::Error::other(format!("no answer within {CONNECT_LIMIT:?}"));
-    tokio::time::timeout(CONNECT_LIMIT, stage).await.map_err(late)?
 }
 
 /// Most callers carry on without a box that they cannot connect to, and try again. A rejection lasts until

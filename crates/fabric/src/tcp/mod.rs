@@ -18,6 +18,7 @@ mod handshake;
 mod host;
 mod inbox;
 mod mac;
+mod names;
 mod poll_report;
 mod quota;
 mod rounds;

@@ -35,6 +35,7 @@ mod restore;
 mod salvage;
 mod scrub;
 mod secrets;
+mod slow_names;
 mod space;
 mod up;
 mod upgrade;

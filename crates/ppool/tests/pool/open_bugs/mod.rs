@@ -1,6 +1,5 @@
 //! Bugs of docs/known-issues.md that take real processes. Each test is expected to fail, and only at its last assertion.
 
-mod outages;
 
 use testkit::Pool;
 

@@ -1,18 +1,15 @@
-//! Keys that are refused, or left with two copies, though their boxes are sound.
+//! A name server that answers late.
 
 use std::fs;
 use std::process::Command;
 
-use testkit::{finish, succeeds};
-
-use super::small_pool;
+use testkit::{Pool, finish, succeeds};
 
 #[test]
-#[should_panic(expected = "no box is reached")]
 fn boxes_are_reached_though_each_look_up_takes_over_a_second() {
-    let pool = small_pool(&[]);
+    let pool = Pool::start(&["--box-size", "16M"]);
     let (library, file) = (pool.path("slow_names.so"), pool.path("pool.toml"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/open_bugs/slow_names.c");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/slow_names.c");
     succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.0.0.1", "localhost")).unwrap();
     // A box that is reached says that it has another name.
