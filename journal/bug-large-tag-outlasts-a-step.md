@@ -17,10 +17,14 @@ Test: `a_large_bucket_is_rebuilt_over_a_link_that_crawls`.
 It still failed on about one seed in 70. The mender found no room on the empty box only after it had read all values, and then dropped them. It now keeps them while it waits for room
 (`a_mender_keeps_the_values_that_it_has_read…`).
 
-**What is left.** The copy is still written as one swap. It lands after its step has ended, unless a grace revokes the lease first. So a link must carry a bucket between two such graces.
-The test `…_both_ways` hid that, for it meant to delay writes, and the simulator's card never does. Now it delays their flushes, and checks that it has. It is now expected to fail: a copy takes 1.3 s, and loses its lease to a grace of 0.5 s.
-Graces of 5 s do not help, for the mender then gives up the lease itself, after the 0.6 s that it lets a link be silent there (3 s by default). A copy of 0.4 s lands (`…_over_a_link_that_is_slow_both_ways`).
-No cure has been built. The copy would have to be written in batches that outlive a step.
+**The copy was still written as one swap,** which landed after its step had ended, unless a grace revoked the lease first. So a link had to carry a bucket between two such graces.
+The test `…_both_ways` hid that at first, for it meant to delay writes, and the simulator's card never does. With their flushes delayed, a copy took 1.3 s, and lost its lease to a grace of 0.5 s.
+Graces of 5 s did not help, for the mender then gave up the lease itself, after the 0.6 s that it lets a link be silent there (3 s by default).
+Now the values are written ahead in batches, which are handed from step to step, and the swap only points to them (`ahead.rs`). Their segments stay held meanwhile, and a dispute over one ends the lease.
+At first it still failed on one seed of six: slow reads lengthen a step, until it outlasts a grace. So a step now writes ahead for only half of its usual limit.
+Test: `a_large_bucket_is_rebuilt_over_a_link_that_crawls_both_ways`. It costs a copy of over four parts a round trip for each batch.
+
+**What is left.** A copy that fits only in the last two reserves, or only in pieces, is still one swap.
 A step must also have time for the header and one part.
 Boxes below 512 MiB have a smaller reserve, and so smaller rounds.
 

@@ -79,6 +79,11 @@ impl Lease {
         );
         for (segment, word) in asked {
             if word.word().await? != Segment::Held(self.pass).to_word() {
+                if self.heap.borrow().pinned.contains(&segment) {
+                    // No record may come to point there.
+                    self.close();
+                    return Err(Broken::Closed);
+                }
                 Tier::ALL.into_iter().for_each(|tier| self.give_back(tier, |taken| taken.segment == segment));
             }
         }

@@ -11,9 +11,9 @@ use crate::step::{Haul, Step};
 const SLOW_BATCH_PARTS: usize = 4;
 
 impl Haul {
-    /// It rises as long as the reading gets on.
+    /// It rises as long as the reading or the [writing](crate::ahead) gets on.
     pub(crate) fn progress(&self) -> usize {
-        self.checked.len()
+        self.checked.len() + self.ahead.as_ref().map_or(0, |ahead| ahead.count())
     }
 }
 

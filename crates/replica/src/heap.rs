@@ -71,6 +71,8 @@ impl Pile {
 pub struct Heap {
     pub piles: [Pile; Tier::ALL.len()],
     pub earmarked_bytes: u64,
+    /// The segment of each blob that has been written [ahead](crate::ahead). None of them is given back.
+    pub pinned: Vec<u32>,
     /// How much to hold, and how much of that can be used before the next refill is due.
     pub target_bytes: u64,
     pub budget_bytes: i64,

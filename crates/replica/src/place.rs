@@ -140,6 +140,7 @@ impl<'a> Placement<'a> {
         let mut fresh = SmallVec::<[(usize, &Blob); 1]>::new();
         for (index, entry) in header.state.entries.iter_mut().enumerate() {
             let kept = self.kept(entry).filter(|_| !renew.iter().any(|renewed| renewed.same_blob(entry)));
+            let kept = kept.copied().or_else(|| self.step.written_ahead(lease, entry));
             match (kept, blobs.iter().find(|(held, _)| held.same_blob(entry))) {
                 (Some(kept), _) => (entry.address, entry.list_bytes) = (kept.address, kept.list_bytes),
                 (None, Some((_, blob))) => fresh.push((index, blob)),

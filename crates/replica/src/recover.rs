@@ -142,6 +142,7 @@ pub(crate) async fn raise(
         step.record(replica, false).await?;
     }
     step.prepare(replica, state, holder).await?;
+    step.write_ahead(replica, state, tier).await?;
     if step.slot(replica).head != head {
         return Err(Fault::Raced);
     }

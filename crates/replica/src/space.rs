@@ -257,9 +257,9 @@ impl Lease {
     /// Puts what is left of some segments back on the free list, so that nothing is lost while meta is down.
     pub(crate) fn give_back(&self, tier: Tier, stale: impl Fn(&Taken) -> bool) {
         let plan = &self.plan;
-        let mut heap = self.heap.borrow_mut();
+        let heap = &mut *self.heap.borrow_mut();
         let pile = &mut heap.piles[tier as usize];
-        let leaving = pile.segments.extract_if(.., |taken| stale(taken));
+        let leaving = pile.segments.extract_if(.., |it| stale(it) && !heap.pinned.contains(&it.segment));
         let mut leaving: BTreeMap<_, _> = leaving.map(|taken| (taken.segment, (taken, Vec::new()))).collect();
         if leaving.is_empty() {
             return;

@@ -118,6 +118,7 @@ pub struct Haul {
     pub(crate) is_wary: bool,
     /// The blobs that were found sound, by box and address.
     pub(crate) checked: Vec<(BoxId, Entry)>,
+    pub(crate) ahead: Option<Box<crate::ahead::Ahead>>,
     /// Between two steps, the blobs.
     pub(crate) blobs: Blobs,
 }

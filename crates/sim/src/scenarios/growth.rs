@@ -191,9 +191,8 @@ fn a_large_bucket_is_rebuilt_over_a_link_that_is_slow_both_ways() {
     rebuilds_a_large_bucket(10, true);
 }
 
-/// docs/known-issues.md. The copy takes four steps' time on its way.
+/// The copy takes four steps' time on its way.
 #[test]
-#[should_panic(expected = "the replica is never rebuilt")]
 fn a_large_bucket_is_rebuilt_over_a_link_that_crawls_both_ways() {
     rebuilds_a_large_bucket(30, true);
 }
