@@ -97,6 +97,24 @@ impl dyn Host {
         .await
     }
 
+    /// The output of `future`, or `None` once `link` has had no reply for `limit`. Work of many round trips thus gets as
+    /// long as a slow or distant box needs.
+    pub async fn unless_silent<T>(
+        &self,
+        link: &Link,
+        limit: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut future, mut left) = (pin!(future), limit);
+        loop {
+            let output = self.timeout(left, future.as_mut()).await;
+            left = (link.last_reply().0 + limit).saturating_sub(self.now());
+            if output.is_some() || left.is_zero() {
+                return output;
+            }
+        }
+    }
+
     /// A random duration of at most `limit`.
     pub fn jitter(&self, limit: Duration) -> Duration {
         Duration::from_nanos(self.random() % (limit.as_nanos() as u64 + 1))

@@ -8,7 +8,7 @@
 //! | `admit`, `vet`, `forgotten` | finds boxes that are back, and lets them in |
 //! | `tick`, `lists` | turns each notch's page, keeps its notes, and chooses its witnesses |
 //! | `activate` | fences old generations, and activates replicas |
-//! | `slow` | finds a third box that is too slow to wait for |
+//! | `slow`, `pace` | finds a third box that is too slow to wait for |
 //! | `tally` | gathers the proofs of the workers, and reports on their progress |
 //! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
 //! | `refound` | gives a second replica to a partition that an operator has left with fewer |
@@ -49,6 +49,7 @@ mod leader;
 mod lists;
 mod memory;
 mod missed;
+mod pace;
 mod patrol;
 mod placement;
 mod reap;
@@ -83,7 +84,7 @@ use layout::Term;
 
 pub use crate::catalog::Catalog;
 pub use crate::config::{Config, Report};
-use crate::council::Council;
+use crate::council::{Council, Latecomers};
 use crate::leader::Leader;
 pub use crate::lists::witness_boxes_needed;
 use crate::memory::Memory;
@@ -91,6 +92,9 @@ use crate::session::Identity;
 use crate::setback::Setback;
 pub use crate::worker::Crew;
 use crate::worker::Worker;
+
+/// A leader resigns once its elections have failed for this many times its patience.
+const RESIGN_AFTER_PATIENCES: u32 = 2;
 
 pub struct Mender {
     host: Rc<dyn Host>,
@@ -140,45 +144,32 @@ impl Mender {
 
     /// Leads whenever the catalog says so.
     async fn campaign(&self) {
+        let (mut said, mut latecomers) = (String::new(), Latecomers::default());
         loop {
             self.catalog.campaign().await;
             if let Some(memo) = self.catalog.load().await {
                 self.memory.recall(&memo);
             }
-            let mut said = String::new();
+            let mut failing_since = self.host.now();
             while self.catalog.leads() {
-                let Err(setback) = self.lead().await;
-                self.memory.report.borrow_mut().leading = false;
+                let Err(setback) = self.lead(&latecomers).await;
+                let has_led = std::mem::take(&mut self.memory.report.borrow_mut().leading);
                 self.memory.report.borrow_mut().clock_disagrees = false;
                 if std::mem::replace(&mut said, setback.to_string()) != said {
                     tracing::info!(%setback, "holding a new election");
                 }
-                if matches!(setback, Setback::NoMajority(_) | Setback::NoElection(_)) {
-                    self.stand_aside().await;
+                latecomers = latecomers.after_failure();
+                if has_led {
+                    (failing_since, latecomers) = (self.host.now(), Latecomers::default());
+                } else if self.host.now() > failing_since + self.config.patience * RESIGN_AFTER_PATIENCES {
+                    // A standby may reach boxes that this mender does not. If there is none, it soon leads again.
+                    self.catalog.resign();
                 }
                 if matches!(setback, Setback::Deposed) {
                     self.wait_for_rival().await;
                 }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;
             }
-        }
-    }
-
-    /// A leader that reaches its catalog but not its boxes would keep every standby out. It resigns, and stays
-    /// out until it reaches most voters again, or for a while, because its list of them may be old.
-    async fn stand_aside(&self) {
-        let addresses = self.memory.voters();
-        let until = self.host.now() + self.config.patience * 10;
-        while self.host.now() < until {
-            let links: FuturesUnordered<_> =
-                addresses.iter().map(|address| self.host.connect(address)).collect();
-            let mut majority =
-                links.filter(|link| std::future::ready(link.is_ok())).skip(addresses.len() / 2);
-            if self.host.timeout(self.config.patience, majority.next()).await.flatten().is_some() {
-                return;
-            }
-            self.catalog.resign();
-            self.host.sleep(self.config.round_every).await;
         }
     }
 
@@ -200,16 +191,17 @@ impl Mender {
     async fn heartbeat(&self) -> Option<(Term, u64)> {
         let read = async |address: &str| {
             let link = self.host.connect(address).await.ok()?;
-            Some(admin::visit(&*self.host, &link, Identity::read(&link)).await.ok()?.nameplate?.heartbeat)
+            let visit = admin::visit(&*self.host, &link, Identity::read(&link));
+            Some(
+                self.host.unless_silent(&link, self.config.patience, visit).await?.ok()?.nameplate?.heartbeat,
+            )
         };
-        let voters = self.memory.voters();
-        let reads = voters.iter().map(|address| self.host.timeout(self.config.patience, read(address)));
-        join_all(reads).await.into_iter().flatten().flatten().max()
+        join_all(self.memory.voters().iter().map(|address| read(address))).await.into_iter().flatten().max()
     }
 
     /// Leads for one term.
-    async fn lead(&self) -> Result<Infallible, Setback> {
-        let council = Council::elect(&self.host, &self.config, &self.memory).await?;
+    async fn lead(&self, latecomers: &Latecomers) -> Result<Infallible, Setback> {
+        let council = Council::elect(&self.host, &self.config, &self.memory, latecomers).await?;
         admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
         let map = council.map();
         tracing::info!(term = council.term.0, map = map.version.0, "leading");

@@ -231,8 +231,9 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
 }
 
 async fn open_newcomer(leader: &Leader<'_>, address: &str) -> Result<Session, Setback> {
-    let opened = leader.host().timeout(leader.config.patience, Session::open(leader.host(), address)).await;
-    let session = opened.ok_or(Setback::Changed("the new box does not answer"))??;
+    let session =
+        Session::open_within(leader.host(), address, leader.config.patience, leader.council.allowance())
+            .await?;
     let is_empty = session.found.can_join(&leader.council.map(), address);
     is_empty.then_some(session).ok_or(Setback::Changed("the new box holds data"))
 }

@@ -10,6 +10,8 @@ pub enum Setback {
         "another mender has taken the boxes, and this one stands by while it is at work; if they have different catalogs, stop one"
     )]
     Deposed,
+    #[error("a box does not answer in time")]
+    Overdue,
     #[error("{0}")]
     Changed(&'static str),
     #[error(transparent)]

@@ -66,7 +66,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
     let present = keepers(leader);
     let wanted = wanted(leader, &map, box_id, witnesses);
     let turned =
-        leader.host().timeout(council.patience * 4, turn_page(leader, &map, box_id, session, wanted));
+        leader.host().timeout(council.allowance() * 4, turn_page(leader, &map, box_id, session, wanted));
     let Some(filled) = turned.await? else { return start_over(leader, &map, box_id, session).await };
     let next = if wanted != witnesses {
         // With a witness that has just fallen silent the list would need more answers, and have no more to give them.

@@ -146,7 +146,7 @@ pub struct MenderArgs {
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
-    /// After two boxes of a partition have restarted, wait this long for a third that answers too slowly [default: 3]
+    /// After a box has restarted, wait this long for another of its partitions that answers too slowly [default: 3]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait_for_third: Option<Duration>,
     /// Threads for catching up, moves, rebuilds, expiry and the scrub. Those of all menders share the work

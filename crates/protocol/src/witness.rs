@@ -234,6 +234,32 @@ pub enum Order {
     Done(Secured),
 }
 
+impl Order {
+    fn turn(self) -> Option<[Notch; 2]> {
+        match self {
+            Order::Raise { from, to } if to.page > from.page => Some([from, to]),
+            _ => None,
+        }
+    }
+
+    /// By how many raises of others this order has failed to turn the page, given the notch `seen` after it.
+    pub fn missed_by(self, seen: Notch) -> u16 {
+        self.turn().filter(|[from, _]| from.page == seen.page).map_or(0, |[from, _]| seen.count - from.count)
+    }
+
+    /// More CASes that may go with this order, as what each expects and leaves.
+    ///
+    /// Nearer nodes may raise the count within each round trip, so that a distant one never knows it. But a page that has
+    /// been noted may be turned from any count. So a turn that has been [missed](Order::missed_by) by `lead` is tried from
+    /// each count that the notch is likely to have reached. At most one of them can win.
+    pub fn guesses(self, lead: u16) -> impl Iterator<Item = [Notch; 2]> {
+        self.turn().into_iter().flat_map(move |[from, to]| {
+            let last = from.count.saturating_add(lead.saturating_mul(2)).min(Notch::COUNT_MAX);
+            (from.count + 1..=last).map(move |count| [Notch { count, ..from }, to])
+        })
+    }
+}
+
 /// Proof that every image from before a [`Securing`] began fails its check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Secured(Witnesses);

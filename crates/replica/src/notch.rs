@@ -120,18 +120,36 @@ impl Passed {
         mut securing: Securing,
         in_reach: &[Witness<'_>],
     ) -> Result<Secured, Failure> {
+        // How far others have lately raised the count within a round trip, and so kept the page from being turned.
+        let mut lead = 0;
         loop {
-            let found = match securing.order() {
+            let order = securing.order();
+            let found = match order {
                 Order::Done(secured) => return Ok(secured),
                 Order::Note(notch) => {
                     self.note_on(in_reach, notch, |boxes| securing.noted(boxes)).await?;
                     continue;
                 }
                 Order::Read => link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await,
-                Order::Raise { from, to } => self.raise(link, from, to).await,
+                Order::Raise { from, to } => {
+                    self.guess(link, order, lead);
+                    self.raise(link, from, to).await
+                }
             };
             securing.found(found.ok().and_then(|word| self.series.notch(word))).map_err(|_| Failure::Box)?;
             self.seen.update(|seen| seen.max(securing.seen()));
+            lead = lead.max(order.missed_by(securing.seen()));
+        }
+    }
+
+    /// The order's own CAS follows these. It finds what they have done, and flushes that.
+    fn guess(&self, link: &Link, order: Order, lead: u16) {
+        for guess in order.guesses(lead) {
+            let [expected, new] = guess.map(|notch| self.series.word(self.series.box_id, notch));
+            link.cas(Series::NOTCH_ADDRESS, expected, new, Flush::No);
+        }
+        if order.guesses(lead).next().is_some() {
+            link.fence();
         }
     }
 

@@ -17,6 +17,9 @@ use crate::{board, keeper};
 /// A node is idle after this many of its [idle polls](Timing::idle_poll_every) without a step or a new era.
 const IDLE_AFTER_POLLS: u32 = 8;
 
+/// Getting a lease takes fewer round trips than this.
+const LEASE_ROUND_TRIPS: u32 = 24;
+
 /// Starts a node with a map that a majority of the boxes holds. It runs until it is closed.
 pub fn start(host: Rc<dyn Host>, timing: Timing, map: Map) -> Rc<Node> {
     let node = Rc::new(Node::new(Context::new(host, timing), map));
@@ -45,8 +48,8 @@ pub async fn connect(
     let node = start(host.clone(), timing, map);
     let mut unclaimed = Unclaimed(Some(node.clone()));
     // A write that began now would skip the boxes that are merely slower to connect to.
-    let until = host.now() + limit;
-    while node.reach.borrow().values().any(|&reach| reach == Reach::Untried) && host.now() < until {
+    let began = host.now();
+    while node.awaits_first_leases(began) && host.now() < began + limit {
         host.sleep(node.context.timing.tick).await;
     }
     unclaimed.0 = None;
@@ -55,6 +58,14 @@ pub async fn connect(
 }
 
 impl Node {
+    /// Whether a node that `began` then has yet to try some box. It does not wait for a few that are far slower than the rest.
+    fn awaits_first_leases(&self, began: Time) -> bool {
+        let count = |wanted| self.reach.borrow().values().filter(|&&reach| reach == wanted).count();
+        let (context, untried) = (&self.context, count(Reach::Untried));
+        let patience = (context.timing.hang_up_after / 4).max(context.round_trip.get() * LEASE_ROUND_TRIPS);
+        untried > 0 && (untried >= count(Reach::Reached) || context.host.now() < began + patience)
+    }
+
     /// Gives back the leases and the space held under them, which otherwise takes a sweep, and closes.
     pub async fn leave(&self) {
         let context = &self.context;
@@ -69,9 +80,10 @@ impl Node {
 }
 
 async fn compare_clocks(node: Rc<Node>) {
+    let began = node.context.host.now();
     let leases = || {
         // The first box to answer may not be one of those that carry the readings.
-        let has_tried_all = node.reach.borrow().values().all(|&reach| reach != Reach::Untried);
+        let has_tried_all = !node.awaits_first_leases(began);
         let era = node.era();
         let leases = era.leases().filter(|_| has_tried_all).map(|lease| (lease.box_id, lease.clone()));
         (!node.is_closed()).then(|| leases.collect())

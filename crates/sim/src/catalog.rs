@@ -25,6 +25,7 @@ pub struct SharedCatalog {
 struct Seat {
     process: Rc<Process>,
     believes_until: Cell<Time>,
+    has_resigned: Cell<bool>,
 }
 
 struct Candidate(Rc<SharedCatalog>, Rc<Seat>);
@@ -40,7 +41,8 @@ impl SharedCatalog {
     }
 
     pub fn open(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Catalog> {
-        let seat = Seat { process: process.clone(), believes_until: Cell::default() };
+        let seat =
+            Seat { process: process.clone(), believes_until: Cell::default(), has_resigned: Cell::default() };
         Rc::new(Candidate(self.clone(), Rc::new(seat)))
     }
 
@@ -71,6 +73,9 @@ impl Catalog for Candidate {
         let (catalog, seat) = (self.0.clone(), self.1.clone());
         Box::pin(async move {
             let world = &catalog.world;
+            if seat.has_resigned.take() {
+                world.sleep(CAMPAIGN_EVERY * 2).await;
+            }
             loop {
                 let answers =
                     |leader: &Rc<Process>| leader.is_alive() && leader.paused_until() <= world.now();
@@ -89,6 +94,12 @@ impl Catalog for Candidate {
 
     fn leads(&self) -> bool {
         self.0.world.now() < self.1.believes_until.get()
+    }
+
+    fn resign(&self) {
+        self.1.believes_until.take();
+        self.1.has_resigned.set(true);
+        self.0.leader.borrow_mut().take_if(|seat| Rc::ptr_eq(seat, &self.1));
     }
 
     fn load(&self) -> LocalFuture<Option<Vec<u8>>> {

@@ -36,6 +36,8 @@ pub struct Cut {
 #[derive(Default)]
 struct Cuts {
     list: Vec<Cut>,
+    /// These hold bytes back only for a while.
+    lags: Vec<(Cut, Duration)>,
     /// The inodes of the sockets that the processes on the list have been seen to have.
     sockets: HashSet<(u32, u64)>,
 }
@@ -77,6 +79,11 @@ impl Network {
 
     pub fn cut(&self, cut: Cut) {
         self.cuts.send_modify(|cuts| cuts.list.push(cut));
+        note_sockets(&self.cuts);
+    }
+
+    pub fn slow_down(&self, links: Cut, lag: Duration) {
+        self.cuts.send_modify(|cuts| cuts.lags.push((links, lag)));
         note_sockets(&self.cuts);
     }
 
@@ -124,7 +131,11 @@ impl Link {
         let (mut buffer, mut cuts) = (vec![0; 64 << 10], self.cuts.clone());
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
-            cuts.wait_for(|cuts| !self.is_held(cuts, direction)).await?;
+            let lag = self.lag(&cuts.borrow(), direction);
+            if let Some(lag) = lag {
+                tokio::time::sleep(lag).await;
+            }
+            cuts.wait_for(|cuts| !cuts.list.iter().any(|cut| self.crosses(cut, cuts, direction))).await?;
             if length == 0 {
                 return Ok(to.shutdown().await?);
             }
@@ -132,17 +143,20 @@ impl Link {
         }
     }
 
-    fn is_held(&self, cuts: &Cuts, direction: Direction) -> bool {
-        cuts.list.iter().any(|cut| {
-            (cut.direction == direction || cut.direction == Direction::Both)
-                && cut.box_index.is_none_or(|index| index == self.box_index)
-                && cut.pid.is_none_or(|pid| self.inode.is_some_and(|it| cuts.sockets.contains(&(pid, it))))
-        })
+    fn lag(&self, cuts: &Cuts, direction: Direction) -> Option<Duration> {
+        cuts.lags.iter().filter(|(cut, _)| self.crosses(cut, cuts, direction)).map(|&(_, lag)| lag).max()
+    }
+
+    fn crosses(&self, cut: &Cut, cuts: &Cuts, direction: Direction) -> bool {
+        (cut.direction == direction || cut.direction == Direction::Both)
+            && cut.box_index.is_none_or(|index| index == self.box_index)
+            && cut.pid.is_none_or(|pid| self.inode.is_some_and(|it| cuts.sockets.contains(&(pid, it))))
     }
 }
 
 fn note_sockets(cuts: &watch::Sender<Cuts>) {
-    let pids: Vec<u32> = cuts.borrow().list.iter().filter_map(|cut| cut.pid).collect();
+    let mut pids: Vec<u32> = cuts.borrow().list.iter().filter_map(|cut| cut.pid).collect();
+    pids.extend(cuts.borrow().lags.iter().filter_map(|(cut, _)| cut.pid));
     for pid in pids {
         let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         let sockets =

@@ -33,6 +33,7 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Massacre => (Shape { box_mib: 128, ..plain }, scenarios::massacre),
         Scenario::MetaDown => (plain, scenarios::meta_down),
         Scenario::TwoOut => (Shape { boxes: 5, proxies: true, ..plain }, scenarios::two_out),
+        Scenario::Slow => (Shape { proxies: true, ..plain }, crate::slow::slow),
         Scenario::Race => (Shape { box_mib: 256, ..plain }, scenarios::race),
         Scenario::Relay => (Shape { box_mib: 256, ..plain }, scenarios::relay),
         Scenario::Deadlines => (Shape { gateways: 2, ..plain }, scenarios::deadlines),

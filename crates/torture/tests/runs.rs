@@ -123,6 +123,11 @@ fn two_boxes_out_stop_only_their_keys() {
 }
 
 #[test]
+fn a_slow_box_and_distant_nodes_keep_no_key_closed() {
+    torture("slow", &[]);
+}
+
+#[test]
 fn one_of_300_servers_gets_the_seat() {
     torture("race --rounds 4", &["8 one seat", "hot keys"]);
 }

@@ -12,7 +12,7 @@ use ureq::Agent;
 use ureq::tls::{self, Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
 
 use super::interface::{Catalog, Cause};
-use super::worker::{Explained, Failure, OpenError, Store, Worker};
+use super::worker::{Explained, Failure, OpenError, Store, TICK, Worker};
 
 const LEASE: Duration = Duration::from_secs(2);
 /// Short enough to try another endpoint before the lease ends.
@@ -168,6 +168,16 @@ impl Store for Etcd {
             None => self.put_under("0", json!({"key": self.leader_key, "lease": lease}))?,
         };
         Ok(leads.then_some(LEASE))
+    }
+
+    fn give_way(&mut self) -> Result<(), Failure> {
+        // If this fails, the lease runs out.
+        if let Some(lease) = self.lease.take() {
+            self.call("lease/revoke", json!({"ID": lease}))?;
+        }
+        // A standby asks once in each tick.
+        std::thread::sleep(TICK * 2);
+        Ok(())
     }
 
     fn load(&mut self) -> Result<Option<Vec<u8>>, Failure> {

@@ -36,7 +36,7 @@ pub trait Catalog {
     fn campaign(&self) -> LocalFuture<()>;
     /// False once another mender may have taken over.
     fn leads(&self) -> bool;
-    /// Lets the lead lapse, until the next campaign.
+    /// Gives up the lead. A standby gets it before this mender's next campaign does.
     fn resign(&self) {}
     /// Ends when the catalog next fails.
     fn next_failure(&self) -> LocalFuture<Cause> {

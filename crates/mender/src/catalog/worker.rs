@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 
 use super::interface::{Catalog, Cause};
 
-const TICK: Duration = Duration::from_millis(250);
+pub(super) const TICK: Duration = Duration::from_millis(250);
 
 pub(super) type Failure = Box<dyn std::error::Error>;
 
@@ -32,6 +32,10 @@ pub(super) trait Store: Send + 'static {
     /// Takes or renews the lead. Returns how long it is certain from the start of this call, or `None`
     /// if another mender has it.
     fn hold_lead(&mut self) -> Result<Option<Duration>, Failure>;
+    /// Lets another mender take the lead. Those that share a file also share a network, so there it would gain nothing.
+    fn give_way(&mut self) -> Result<(), Failure> {
+        Ok(())
+    }
     fn load(&mut self) -> Result<Option<Vec<u8>>, Failure>;
     fn store(&mut self, memo: &[u8]) -> Result<(), Failure>;
 }
@@ -41,6 +45,7 @@ struct Desk {
     /// `None` unless a campaign has been won. After a lapse it takes a new campaign, not just a renewal,
     /// so the mender cannot miss that another may have led in between.
     leads_until: Option<Instant>,
+    has_resigned: bool,
     campaigns: Vec<oneshot::Sender<()>>,
     loads: Vec<oneshot::Sender<Option<Vec<u8>>>>,
     awaiting_failure: Option<oneshot::Sender<Cause>>,
@@ -91,7 +96,7 @@ impl Catalog for Worker {
     }
 
     fn resign(&self) {
-        lock(&self.desk).leads_until = None;
+        self.leave(|desk| (desk.leads_until, desk.has_resigned) = (None, true));
     }
 
     fn next_failure(&self) -> LocalFuture<Cause> {
@@ -166,6 +171,11 @@ fn serve(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
 
 fn hold_lead(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> {
     let mut state = lock(desk);
+    if std::mem::take(&mut state.has_resigned) {
+        drop(state);
+        store.give_way()?;
+        state = lock(desk);
+    }
     state.campaigns.retain(|campaign| !campaign.is_canceled());
     if state.campaigns.is_empty() && !state.leads() {
         return Ok(());
@@ -175,7 +185,7 @@ fn hold_lead(store: &mut impl Store, desk: &Mutex<Desk>) -> Result<(), Failure> 
     let began = Instant::now();
     let until = store.hold_lead()?.map(|certain| began + certain);
     let mut state = lock(desk);
-    if state.leads() || !state.campaigns.is_empty() {
+    if !state.has_resigned && (state.leads() || !state.campaigns.is_empty()) {
         state.leads_until = until;
     }
     if state.leads() {

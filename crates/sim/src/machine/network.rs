@@ -85,6 +85,8 @@ pub struct Network {
     weather: Cell<Weather>,
     cuts: RefCell<Vec<Cut>>,
     stall: RefCell<Option<(Rc<Process>, Time)>>,
+    /// By the name of a process, how much longer its frames take each way.
+    pub distances: RefCell<BTreeMap<String, Duration>>,
     connections: RefCell<Vec<Weak<Connection>>>,
     observers: RefCell<Vec<Rc<dyn Observer>>>,
     pub frames: Cell<u64>,
@@ -115,6 +117,11 @@ impl Pipe {
         // A machine that loses power says no goodbye, so the other end may take long to notice.
         if world.dice.one_in(weather.late_one_in) || (!self.from.is_alive() && world.dice.one_in(2)) {
             due += world.dice.any_scale(weather.lag);
+        }
+        // A greeting is spared, for the limit on it is far shorter here than on a real network.
+        if frame.as_ref().is_some_and(|it| !it.is_empty()) {
+            let distances = network.distances.borrow();
+            due += [&self.from, &self.to].iter().filter_map(|it| distances.get(&it.name)).sum::<Duration>();
         }
         self.queue.borrow_mut().push_back((due, frame));
         if let Some(receiver) = self.idle_receiver.take() {
@@ -180,6 +187,7 @@ impl Network {
             refused_frames,
             reply_bytes,
             counts: RefCell::default(),
+            distances: RefCell::default(),
             delay: RefCell::default(),
         })
     }

@@ -203,6 +203,11 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         let late = upon(pool, move |pool, access, place| {
             let strikes = survey_start(&pool.network.boxes[0], access, place)
                 .is_some_and(|index| index >= 6 * SURVEY_BUCKETS);
+            if strikes && restarts && disturbed != 0 {
+                // The last surveys are on their way already, and the catch-up must not end before that box is down.
+                let doomed = pool.network.boxes[disturbed].process();
+                pool.network.cut(Some(doomed), None, pool.world.now() + pool.recipe.mender.timeout * 2);
+            }
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(30))).is_some()
         });
         boxes[0].boot(world);
