@@ -39,7 +39,8 @@ pub enum ExportError {
     /// Some write may not have known of the cut.
     #[error(
         "the export may not be of one instant, for while it ran it was paused, a bucket was salvaged, or two boxes of \
-         some keys restarted, were silent or full, or were replaced; run it again"
+         some keys restarted, were silent or full, or were replaced; run it again, and nearer to the boxes if a round \
+         trip to them takes over 0.1 s"
     )]
     LostTrack,
     /// There is room for one notice.
@@ -69,10 +70,10 @@ pub async fn run(
     timeout: Duration,
     mut take: impl FnMut(Bytes, Item) -> bool,
 ) -> Result<(), ExportError> {
-    let mut cuts = 0;
+    let (mut cuts, mut shunned) = (0, protocol::BoxSet::EMPTY);
     loop {
         cuts += 1;
-        let notices = Notices::post(shared, timeout).await?;
+        let notices = Notices::post(shared, timeout, shunned).await?;
         let mut is_made = false;
         let export = async {
             notices.make_cut().await?;
@@ -88,8 +89,9 @@ pub async fn run(
         if outcome != Err(ExportError::LostTrack) || is_made || cuts == CUTS_MAX {
             return outcome;
         }
+        shunned = notices.laggards();
         // The next closing must not hold the same calls again.
-        shared.host().sleep(replica::cut::HOLD_MAX * cuts * 2).await;
+        shared.host().sleep(replica::cut::HOLD_MIN * cuts * 2).await;
     }
 }
 

@@ -28,13 +28,31 @@ const ROLE_SHIFT: u32 = KIND_SHIFT + 2;
 const ABSENT: u64 = 1 << (ROLE_SHIFT + 2);
 const ID_SHIFT: u32 = u64::BITS - ID_BITS;
 
-/// A random number that names one cut.
+/// Names one cut. It is random, but for the two bits of its [`CutKind`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CutId(u64);
 
+/// What every node must know of a cut from its announcement on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CutKind {
+    /// Some box gets no notice, and so no grace.
+    pub is_partial: bool,
+    /// Its export is far from the boxes, so its closing takes long.
+    pub is_distant: bool,
+}
+
 impl CutId {
-    pub fn from_random(random: u64) -> CutId {
-        CutId(bits(random, 0, ID_BITS).max(1))
+    pub fn new(random: u64, kind: CutKind) -> CutId {
+        CutId(
+            bits(random, 0, ID_BITS - 2).max(1) << 2
+                | u64::from(kind.is_partial) << 1
+                | u64::from(kind.is_distant),
+        )
+    }
+
+    #[inline]
+    pub fn kind(self) -> CutKind {
+        CutKind { is_partial: self.0 & 2 != 0, is_distant: self.0 & 1 != 0 }
     }
 }
 
@@ -47,6 +65,8 @@ impl Notice {
     pub const NONE: Notice = Notice(0);
     /// No notice either. It was removed by a write whose record had no room for all that it had to keep.
     pub const OVERFLOWED: Notice = Notice(1);
+    /// The same, by a write that could have kept it only in the reserve for deletes.
+    pub const NO_ROOM: Notice = Notice(2);
 
     pub fn announcing(cut: CutId) -> Notice {
         Notice(cut.0 << (BEAT_BITS + 2))

@@ -33,7 +33,14 @@
 //! So a call that does without that replica first [ends its view](crate::evidence). The export need not do so for a
 //! bucket that it reads once: a write that it misses takes effect after the cut. It does for a decision, which it reads
 //! again for each intent.
+//!
+//! **On a box that has had no grace, such a write may even be yet to land.** So the closing begins only if each box that
+//! was sent the notice has finished its grace. If those are not all boxes, the notice says that the cut is **partial**.
+//! A call then also ends any view that a replica without the notice [may lead](Heard::may_be_led_by), though it has heard it.
 
+use crate::agreement::Heard;
+use crate::rank::Rank;
+use crate::replica::ReplicaSet;
 use crate::voters::BoxSet;
 
 /// How far an export has come, as one box shows it.
@@ -63,6 +70,14 @@ pub fn side(shown: impl IntoIterator<Item = Phase>) -> Option<Side> {
         None | Some(Phase::Announced) => Some(Side::Before),
         Some(Phase::Closing) => None,
         Some(Phase::Made) => Some(Side::After),
+    }
+}
+
+impl Heard {
+    /// Whether one of `replicas` may be the primary of a state that follows the one at `rank`, with no further promise.
+    pub fn may_be_led_by(&self, rank: Rank, replicas: ReplicaSet) -> bool {
+        let leads = !(replicas & self.group.at(self.group.primary(rank.view))).is_empty();
+        leads || (!replicas.is_empty() && self.lowest_open_view() > rank.view)
     }
 }
 

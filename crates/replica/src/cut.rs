@@ -9,19 +9,20 @@ use std::time::Duration;
 use fabric::{Broken, Flush, Link, Ticket, Time};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, to_keep};
+use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, Tier, to_keep};
 use protocol::cut::{Phase, Side, side};
-use protocol::{Replica, ReplicaSet};
+use protocol::{Heard, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use crate::board;
+use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::Era;
 use crate::step::{Fault, Step};
 
-/// A write waits this long for a cut that is closing, and then removes its notice.
-pub const HOLD_MAX: Duration = Duration::from_millis(50);
-/// Or this many round trips, where that is longer. A closing lasts about one.
+/// A write waits at least this long for a cut that is closing, and then removes its notice.
+pub const HOLD_MIN: Duration = Duration::from_millis(50);
+/// And at least this many round trips.
 const HOLD_ROUND_TRIPS: u32 = 3;
 
 fn address(link: &Link) -> u64 {
@@ -55,6 +56,42 @@ pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
 pub(crate) fn is_announced(era: &Era, bucket: Bucket) -> bool {
     let shows = |box_id| era.lease(box_id).is_some_and(|lease| lease.notice.shown.get().cut().is_some());
     !era.map.partition(bucket.partition).on(shows).is_empty()
+}
+
+/// The replicas whose boxes lack the notice of a partial cut, as far as the node knows.
+#[inline]
+fn ungraced(era: &Era, bucket: Bucket) -> ReplicaSet {
+    let shown = |box_id| Some(era.lease(box_id)?.notice.shown.get().cut()?.0);
+    let partition = era.map.partition(bucket.partition);
+    let cuts = partition.replicas().filter_map(|(_, site)| shown(site.box_id));
+    let lacking =
+        cuts.filter(|cut| cut.kind().is_partial).map(|cut| partition.on(|it| shown(it) != Some(cut)));
+    lacking.fold(ReplicaSet::EMPTY, |all, more| all | more)
+}
+
+/// Whether a write that knows of no cut may yet follow the state at `rank`, on a replica that has been heard.
+#[inline]
+pub(crate) fn is_open_to_late_write(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
+    let ungraced = ungraced(era, bucket);
+    !ungraced.is_empty() && heard.may_be_led_by(rank, ungraced & heard.sound())
+}
+
+/// Makes the step's next write do without the replicas that have had no grace. Returns false if no such write is
+/// needed, because no cut has been made yet, or because the others are too few and so the export has been made to fail.
+pub(crate) async fn shun_ungraced(step: &Step) -> Result<bool, Fault> {
+    let (cuts, ungraced) = (Cuts::of(step), ungraced(step.era(), step.bucket));
+    let mut is_after = false;
+    for &(cut, phase) in &cuts.0 {
+        is_after = is_after || phase == Phase::Made || ask_for_side(step, cut).await? == Side::After;
+    }
+    if !is_after {
+        return Ok(false);
+    }
+    if !step.group().is_quorum((step.usable() & step.judge(Heard::sound)).minus(ungraced)) {
+        return cuts.abandon(step, Notice::NONE).await.map(|()| false);
+    }
+    step.skip(ungraced);
+    Ok(true)
 }
 
 /// The cuts that a step must mind, each with the furthest phase that its node knows of. Nearly always there is none.
@@ -102,6 +139,9 @@ impl Cuts {
         if next.len() + kept.len() > step.geometry().record_entries_max() {
             return self.abandon(step, Notice::OVERFLOWED).await.map(|()| Vec::new());
         }
+        if !kept.is_empty() && lives_on_last_reserves(step) {
+            return self.abandon(step, Notice::NO_ROOM).await.map(|()| Vec::new());
+        }
         for absence in kept.iter().filter(|entry| entry.is_absence() && !step.has_blob(entry)) {
             step.blobs
                 .borrow_mut()
@@ -119,9 +159,20 @@ impl Cuts {
     }
 }
 
+/// Whether a write needs the reserve for deletes. That lasts only if each write frees what it takes, and one that keeps
+/// the old value frees nothing.
+fn lives_on_last_reserves(step: &Step) -> bool {
+    let demand = Demand { bytes: step.geometry().segment_bytes.into(), tier: Tier::Repair };
+    let is_dry = |box_id| step.era().lease(box_id).is_some_and(|it| it.is_dry(demand) && !it.is_crowded());
+    let dry = step.partition().on(is_dry);
+    !dry.is_empty() && !step.group().is_quorum(step.reachable().minus(dry))
+}
+
 async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
     let context = step.context();
-    let patience = HOLD_MAX.max(context.round_trip.get() * HOLD_ROUND_TRIPS);
+    // A closing lasts a round trip or two of the export, which may be much farther away than this node.
+    let for_distance = if cut.kind().is_distant { context.timing.step_limit / 2 } else { Duration::ZERO };
+    let patience = HOLD_MIN.max(for_distance).max(context.round_trip.get() * HOLD_ROUND_TRIPS);
     // The export may be dead, and no call may fail for that.
     let began = context.host.now();
     let until = began + patience.min(step.last_deadline().saturating_sub(began) / 4);

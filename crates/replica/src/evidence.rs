@@ -18,10 +18,11 @@ pub fn lack(
     answer: Option<Rank>,
 ) -> Option<Lack> {
     // Nearly every step hears all replicas.
-    if heard.missing().is_empty() {
-        return None;
-    }
-    heard.lack(notes(), answer.filter(|_| cut::is_announced(era, bucket)))
+    let for_missing = match heard.missing().is_empty() {
+        true => None,
+        false => heard.lack(notes(), answer.filter(|_| cut::is_announced(era, bucket))),
+    };
+    for_missing.or_else(|| cut::is_open_to_late_write(era, bucket, heard, answer?).then_some(Lack::NewState))
 }
 
 impl Step {

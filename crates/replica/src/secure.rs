@@ -6,7 +6,7 @@ use protocol::{Heard, Lack, Rank, Replica, ReplicaSet, View};
 
 use crate::commit;
 use crate::commit_note::{self, has_note};
-use crate::cut::Cuts;
+use crate::cut::{self, Cuts};
 use crate::place::Placement;
 use crate::secured::{holders_if_scarce, secure_on};
 pub use crate::secured::{is_secure, secure};
@@ -38,6 +38,10 @@ pub(crate) async fn make_up_for_missing(step: &Step, answer: Option<Rank>) -> Re
 /// Commits a state after the one at `rank`, so that an answer [leaves no write open](protocol::evidence).
 /// The call must then run again. If there is no room for that, the export fails and the call goes on.
 async fn close_view(step: &Step, rank: Rank) -> Result<(), Fault> {
+    let is_open = step.judge(|heard| cut::is_open_to_late_write(step.era(), step.bucket, heard, rank));
+    if is_open && !cut::shun_ungraced(step).await? {
+        return Ok(());
+    }
     shun_primary_if_behind(step).await;
     let sound = step.judge(Heard::sound).iter();
     let hindmost = sound.min_by_key(|&replica| step.summary(replica).map(|held| held.rank()));

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use fabric::{Flush, Link};
 use futures::future::{join_all, select};
-use layout::{BoxId, CutId, Map, Notice, Partition, Scratch, Tier};
+use layout::{BoxId, CutId, CutKind, Map, Notice, Partition, Scratch, Tier};
+use protocol::BoxSet;
 use protocol::cut::{Hosts, Phase};
-use replica::cut::HOLD_MAX;
+use replica::cut::HOLD_MIN;
 use replica::{Lease, Outlook, Signal, board};
 
 use super::ExportError;
@@ -46,6 +47,8 @@ pub struct Notices<'a> {
     shared: &'a Rc<Shared>,
     timeout: Duration,
     pub cut: CutId,
+    /// The boxes to which the notice was sent, whether or not they have answered.
+    addressees: BoxSet,
     posts: Vec<Post>,
     map: RefCell<Rc<Map>>,
     /// For each partition.
@@ -61,9 +64,26 @@ fn address(link: &Link) -> u64 {
     Scratch::of(link.greeting()).notice
 }
 
+fn in_reach(shared: &Shared) -> BoxSet {
+    shared.node.era().leases().filter(|it| it.link.broken().is_none()).map(|it| it.box_id).collect()
+}
+
+fn leaves_out_a_box(map: &Map, boxes: BoxSet) -> bool {
+    map.members().any(|(box_id, _)| !boxes.contains(box_id))
+}
+
 /// Does something on every box in reach, and returns the results of those that answer soon.
 async fn on_all<T>(shared: &Shared, action: impl AsyncFn(&Link) -> Option<T>) -> Vec<(BoxId, T)> {
-    let leases: Vec<Rc<Lease>> = shared.node.era().leases().cloned().collect();
+    on_each(shared, in_reach(shared), action).await
+}
+
+/// The same on some `boxes`.
+async fn on_each<T>(
+    shared: &Shared,
+    boxes: BoxSet,
+    action: impl AsyncFn(&Link) -> Option<T>,
+) -> Vec<(BoxId, T)> {
+    let leases = Vec::from_iter(shared.node.era().leases().filter(|it| boxes.contains(it.box_id)).cloned());
     let limit = shared.context().timing.hang_up_after / 4;
     let act = async |lease: &Rc<Lease>| {
         Some((lease.box_id, shared.host().timeout(limit, action(&lease.link)).await??))
@@ -100,13 +120,20 @@ async fn has_rival(shared: &Shared) -> bool {
 }
 
 impl<'a> Notices<'a> {
-    /// Announces a new cut.
-    pub async fn post(shared: &'a Rc<Shared>, timeout: Duration) -> Result<Notices<'a>, ExportError> {
+    /// Announces a new cut on the boxes in reach, but for those that are `shunned`.
+    pub async fn post(
+        shared: &'a Rc<Shared>,
+        timeout: Duration,
+        shunned: BoxSet,
+    ) -> Result<Notices<'a>, ExportError> {
         if has_rival(shared).await {
             return Err(ExportError::Rival);
         }
         await_leases(shared, timeout).await;
-        let (map, cut) = (shared.node.map(), CutId::from_random(shared.host().random()));
+        let (map, addressees) = (shared.node.map(), in_reach(shared).minus(shunned));
+        let is_distant = shared.context().round_trip.get() > HOLD_MIN / 4;
+        let kind = CutKind { is_partial: leaves_out_a_box(&map, addressees), is_distant };
+        let cut = CutId::new(shared.host().random(), kind);
         let notice = Notice::announcing(cut);
         let write =
             async |link: &Link| link.write(address(link), &notice.0.to_le_bytes(), Flush::No).await.ok();
@@ -122,7 +149,8 @@ impl<'a> Notices<'a> {
             shared,
             timeout,
             cut,
-            posts: on_all(shared, write).await.into_iter().map(post).collect(),
+            addressees,
+            posts: on_each(shared, addressees, write).await.into_iter().map(post).collect(),
             hosts: RefCell::new(vec![Hosts::default(); map.partitions.len()]),
             map: RefCell::new(map.clone()),
             asked: Cell::new((0, Phase::Announced)),
@@ -149,10 +177,25 @@ impl<'a> Notices<'a> {
         for (post, graced) in self.posts.iter().zip(join_all(self.posts.iter().map(grace)).await) {
             post.was_late.set(graced.is_none());
         }
+        let graced: BoxSet = self.posts.iter().filter(|it| !it.was_late.get()).map(|it| it.box_id).collect();
+        let is_partial = leaves_out_a_box(&self.shared.node.map(), graced);
+        if graced != self.addressees || (is_partial && !self.cut.kind().is_partial) {
+            return Err(ExportError::LostTrack);
+        }
         // Writes wait from here to the next round. But with all boxes, the export can lose one later.
-        let closing = self.beat_all(Phase::Closing, HOLD_MAX / 3).await?;
+        let closing = self.beat_all(Phase::Closing, HOLD_MIN / 3).await?;
         self.posts.iter().filter(|post| post.round.get() != closing).for_each(|post| post.was_late.set(true));
         self.confirm().await
+    }
+
+    /// The boxes that have failed this cut, if the next can do without them.
+    pub fn laggards(&self) -> BoxSet {
+        let counting = self.posts.iter().filter(|it| it.counts()).map(|it| it.box_id).collect();
+        if self.are_covered(|_| true) {
+            BoxSet::from_iter(BoxId::all()).minus(counting)
+        } else {
+            BoxSet::EMPTY
+        }
     }
 
     /// Succeeds if every write so far has known which side of the cut it is on.
@@ -251,6 +294,7 @@ impl<'a> Notices<'a> {
             // Anything else, even an earlier beat, shows that the notice was gone or that the box has gone back.
             post.notice.set(has_landed_unanswered.then_some(found));
             self.has_overflowed.update(|has| has || found == Notice::OVERFLOWED);
+            self.is_short_of_room.update(|is| is || found == Notice::NO_ROOM);
             return None;
         }
         post.notice.set(Some(next));
