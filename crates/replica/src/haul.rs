@@ -1,11 +1,19 @@
-//! Reading a bucket that is too large for one step, as it can be over a slow link.
+//! Reading and copying a bucket that is too large for one step, as it can be over a slow link.
 //!
 //! A step must end soon, or it holds up grace. But a value has a checksum and the id of its write, so what one step has
 //! read is as good in the next. A **haul** is what is handed on.
 
-use layout::{BoxId, Entry};
+use std::rc::Rc;
 
-use crate::step::{Haul, Step};
+use fabric::Flush;
+use fabric::wire::SCRATCH;
+use layout::{BoxId, Entry, State, Tier, room_for};
+use protocol::Replica;
+
+use crate::ahead::Ahead;
+use crate::lease::Lease;
+use crate::place::Placement;
+use crate::step::{Fault, Haul, Step};
 
 /// One batch of reads has room for the largest value. On a slow link it has this many parts, so that it ends within a step.
 const SLOW_BATCH_PARTS: usize = 4;
@@ -68,5 +76,53 @@ impl Step {
     pub(crate) fn resume(&self, mut haul: Haul) {
         self.blobs.replace(std::mem::take(&mut haul.blobs));
         self.haul.replace(haul);
+    }
+
+    /// Where the blob of `entry` has been written ahead, if that was under this very lease.
+    pub(crate) fn written_ahead(&self, lease: &Rc<Lease>, entry: &Entry) -> Option<Entry> {
+        let haul = self.haul.borrow();
+        haul.ahead.as_ref().filter(|it| it.is_under(lease))?.find(entry)
+    }
+
+    /// Writes most of the blobs of `state` that a [prepared](Step::prepare) replica lacks, if they are many.
+    /// It leaves all to the swap unless they have room outside the last reserves, which nobody may hold for long.
+    pub(crate) async fn write_ahead(&self, replica: Replica, state: &State, tier: Tier) -> Result<(), Fault> {
+        let (lease, tier) = (&self.route(replica)?.lease, tier.min(Tier::Repair));
+        let placement = Placement::on(self, replica);
+        let is_lacking =
+            |it: &&Entry| placement.kept(it).is_none() && self.written_ahead(lease, it).is_none();
+        let mut lacking = Vec::from_iter(state.entries.iter().filter(is_lacking));
+        let room =
+            |entries: &[&Entry]| entries.iter().map(|it| room_for(it.whole_bytes() as usize)).sum::<u64>();
+        let (context, mut written_bytes) = (self.context(), 0);
+        let until = context.host.now() + context.timing.step_limit / 2;
+        while room(&lacking) > self.small_read_bytes() as u64
+            && room(&lacking) <= lease.heap.borrow().room_bytes(tier)
+        {
+            // Over a slow link a step may last longer than a grace waits.
+            if context.host.now() > until {
+                self.note_slow_read();
+                return Err(Fault::Silent);
+            }
+            let end = written_bytes + self.batch_bytes(written_bytes);
+            while written_bytes < end
+                && let Some(entry) = lacking.pop()
+            {
+                self.write_one_ahead(lease, entry, tier)?;
+                written_bytes += entry.blob_bytes();
+            }
+            let arrival = lease.link.read(SCRATCH, 0, Flush::No);
+            self.answer(replica, &arrival).await.inspect_err(|_| self.note_slow_read())?;
+        }
+        Ok(())
+    }
+
+    fn write_one_ahead(&self, lease: &Rc<Lease>, entry: &Entry, tier: Tier) -> Result<(), Fault> {
+        let (blobs, ahead) = (self.blobs.borrow(), &mut self.haul.borrow_mut().ahead);
+        let (_, blob) = blobs.iter().find(|(held, _)| held.same_blob(entry)).ok_or(Fault::Raced)?;
+        ahead.take_if(|it| !it.is_under(lease));
+        let begin = || Box::new(Ahead::new(lease));
+        ahead.get_or_insert_with(begin).write(entry, blob, tier);
+        Ok(())
     }
 }

@@ -170,6 +170,7 @@ impl Store for Etcd {
         Ok(leads.then_some(LEASE))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a store has a thread of its own")]
     fn give_way(&mut self) -> Result<(), Failure> {
         // If this fails, the lease runs out.
         if let Some(lease) = self.lease.take() {
