@@ -200,11 +200,13 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         let term = pool.map().ok_or("no map")?.term;
         boxes[0].lose_power(world);
         put_all(pool, &caller).await?;
+        // Four surveys are on their way at a time, and the catch-up must not end before another box is down.
+        let loses_source = restarts && disturbed != 0;
+        let struck = if loses_source { 3 } else { 6 };
         let late = upon(pool, move |pool, access, place| {
             let strikes = survey_start(&pool.network.boxes[0], access, place)
-                .is_some_and(|index| index >= 6 * SURVEY_BUCKETS);
-            if strikes && restarts && disturbed != 0 {
-                // The last surveys are on their way already, and the catch-up must not end before that box is down.
+                .is_some_and(|index| index >= struck * SURVEY_BUCKETS);
+            if strikes && loses_source {
                 let doomed = pool.network.boxes[disturbed].process();
                 pool.network.cut(Some(doomed), None, pool.world.now() + pool.recipe.mender.timeout * 2);
             }
