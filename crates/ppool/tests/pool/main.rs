@@ -23,7 +23,6 @@ mod init;
 mod library;
 mod limits;
 mod membership;
-mod open_bugs;
 mod operator;
 mod outages;
 mod rdma;

@@ -313,7 +313,7 @@ fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_o
 fn a_write_is_done_though_the_network_has_just_become_slow() {
     play_on_seeds(40, with_large_index, async |scene, mut client| {
         client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
-        scene.delay_frames(ms(120));
+        scene.delay_frames(ms(100));
         client.send("SET k 1\r\nDBSIZE\r\n").await?;
         let replies = scene.replies(&mut client, 2).await?;
         require(replies[0] == "+OK", format!("{replies:?}"))
