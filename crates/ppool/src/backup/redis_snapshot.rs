@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read, Seek, Take};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
 use crc_fast::{CrcAlgorithm, Digest};
 use rdb::constants::{encoding_type, op_code};
@@ -16,6 +16,9 @@ use super::file::Entry;
 pub const MAGIC: &[u8] = b"REDIS";
 const CHECKSUM_BYTES: usize = 8;
 const CHUNK_BYTES: u64 = 64 << 10;
+const FIELDS_BYTES_MAX: u64 = 512;
+const HAS_COMMANDS: &str =
+    "this is an append-only file, whose commands cannot be imported; load it into Redis, and SAVE";
 const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write another, with SAVE";
 /// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
 const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
@@ -79,7 +82,18 @@ pub fn verify(mut file: &File) -> Result<u64> {
         unseen.drain(..at);
         seen_bytes += at as u64;
     }
-    length.context(if unseen == [0; CHECKSUM_BYTES] { NO_CHECKSUM } else { DAMAGED })
+    let length = length.context(if unseen == [0; CHECKSUM_BYTES] { NO_CHECKSUM } else { DAMAGED })?;
+    ensure!(length == file.metadata()?.len() || !begins_a_log(file)?, HAS_COMMANDS);
+    Ok(length)
+}
+
+/// Whether one of the snapshot's first fields says that Redis wrote it for an append-only file.
+fn begins_a_log(mut file: &File) -> Result<bool> {
+    let mut start = Vec::new();
+    file.rewind()?;
+    file.take(FIELDS_BYTES_MAX).read_to_end(&mut start)?;
+    let has = |field: &[u8]| start.windows(field.len()).any(|bytes| bytes == field);
+    Ok(has(b"\xfa\x0caof-preamble\xc0\x01") || has(b"\xfa\x08aof-base\xc0\x01"))
 }
 
 /// The parser allocates whatever a compressed string claims to hold, and no error can be made of an allocation that fails.
@@ -212,5 +226,19 @@ fn the_end_of_a_snapshot_is_found_whatever_follows_it() {
             assert_eq!(length_of(&file), None, "{padding}, {tail:?}");
         }
         assert_eq!(length_of(&snapshot[..snapshot.len() - 1]), None, "{padding}");
+    }
+}
+
+#[test]
+fn the_commands_of_an_append_only_file_are_not_dropped() {
+    for field in [&b"\x0caof-preamble"[..], b"\x08aof-base"] {
+        for (is_log, tail, is_taken) in [(1, "*1\r\n$7\r\nFLUSHDB\r\n", false), (1, "", true), (0, "*", true)]
+        {
+            let mut bytes = [b"REDIS0009\xfa", field, &[0xc0, is_log, 0xff]].concat();
+            bytes.extend(crc_fast::checksum(CrcAlgorithm::Crc64Redis, &bytes).to_le_bytes());
+            let mut file = tempfile::tempfile().unwrap();
+            io::Write::write_all(&mut file, &[&bytes, tail.as_bytes()].concat()).unwrap();
+            assert_eq!(verify(&file).is_ok(), is_taken, "{is_log}, {tail:?}");
+        }
     }
 }
