@@ -9,6 +9,7 @@ A script shows a plainer case: a new witness dies before it has notes, and the l
 
 **Fix.** Lists are chosen among the boxes that can be given notes, and a change begins only once each of those that it adds has its note.
 A list grows by a member only once that has an active replica, as the voters do. So a newcomer that dies amid its first moves costs a bare pool nothing.
+A list that needs the box to outlast a rack does not wait: without that exception, 2 of 5,000 seeds stayed fragile for good.
 While that held only for lists of two, the maps that took a slow box back in delayed a rebuild, and `marking_freed_arrays_holds_up_no_rebuild` failed on 5 of 40 seeds. It still fails on 2 of 40, and did on none before lists let dead boxes go. Each list changes through maps of its own, which is the likely cause.
 
 Commit 1459d59f was a first trial, which only held back lists that grow. The search then showed the same mistake in a list that keeps its length (seed 571 of 1,000): a box that was being drained gave its place to one that was down.

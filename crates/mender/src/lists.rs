@@ -64,7 +64,14 @@ pub fn revise(map: &Map, box_id: BoxId, present: BoxSet, gone: impl Fn(BoxId) ->
     let newcomers = map.members_that(|it, member| !map.is_serving(it, BootId(member.boot))).minus(current);
     let (with_them, without) = (among(present), among(present.minus(newcomers)));
     let only_grows = with_them.len() > current.len() && without.len() >= current.len();
-    if only_grows || current.len() <= 2 { without } else { with_them }
+    // It may never get a replica, so a list that needs it to outlast a rack does not wait.
+    let outlasts =
+        |rack: BoxSet| rack.contains(box_id) || Witnesses::of(without).can_note(without.minus(rack));
+    if (only_grows || current.len() <= 2) && racks(map).into_iter().all(outlasts) {
+        without
+    } else {
+        with_them
+    }
 }
 
 /// The longest list of `eligible` boxes that the loss of no other rack leaves without a majority, or else the one that
