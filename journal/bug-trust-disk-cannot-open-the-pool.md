@@ -25,6 +25,7 @@ The first version leapt in the map that also let the boxes in. They had been jud
 
 **Fix.** The box is let in at its own level, without the replicas that it has no slots for. Where that leaves one replica, the partition gets a [blank one](bug-keys-with-one-replica-stay-closed.md).
 The first version kept the box out if that left some partition with none in reach. With two of five boxes down, the command then failed as before, and no tool could use what had been spared.
+Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again.
 
 `status` also advised the command where too few labels were left for any election. It now names only `recover-map` there.
 

@@ -35,7 +35,7 @@ pub struct Map {
     pub timeline: Timeline,
     /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
     pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
-    /// Those of the members that have no active replica. Without any, the bytes of a map end before this field. So it
+    /// Those of the members that have no active replica, or no boot. Without any, the bytes of a map end before this field. So it
     /// must stay the last, here and in a label.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unless_at_end")]
     pub lineages: BTreeMap<BoxId, Lineage>,
@@ -88,7 +88,7 @@ pub struct Member {
 }
 
 /// Boot ids are random, so no box has this one.
-const FORGOTTEN_BOOT: u64 = 0;
+pub(crate) const FORGOTTEN_BOOT: u64 = 0;
 
 impl Member {
     /// A box that has just been formatted, for the map of this version.
@@ -119,11 +119,6 @@ impl Member {
     /// Whether its series has begun on an operator's word, and has no notes yet.
     pub fn is_vouched_for(&self) -> bool {
         self.witnesses.is_new() && self.series != self.formatted
-    }
-
-    /// From now on the box must be let in by a mender, as if it had restarted.
-    pub fn forget_boot(&mut self) {
-        self.boot = FORGOTTEN_BOOT;
     }
 
     pub(crate) fn has_forgotten_boot(&self) -> bool {

@@ -57,8 +57,8 @@ pub fn doubt(partition: &mut Partition) {
 /// Keeps a box's replicas from counting until they have been compared with both others.
 pub fn distrust(map: &mut Map, box_id: BoxId) {
     let Some(member) = map.member_mut(box_id) else { return };
-    member.forget_boot();
     member.is_superseded = true;
+    map.forget_boot(box_id);
     // The doubt about a box whose replicas are all active would be ended before the box has been let in.
     for (id, replica, _) in Vec::from_iter(map.replicas_on(box_id)) {
         map.partition_mut(id).membership.restart(replica);

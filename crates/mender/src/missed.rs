@@ -1,6 +1,6 @@
 //! Elections on an old map. A trusted disk's label may have gone back, and the boxes that have the later maps be out.
 
-use layout::{Map, MapVersion, Member, TRUST_MAPS_LEAP};
+use layout::{Map, MapVersion, TRUST_MAPS_LEAP};
 
 use crate::canvass::Canvass;
 use crate::forgotten::{self, TRUST_GENERATIONS_LEAP};
@@ -24,6 +24,9 @@ pub enum Missed {
         agreed: MapVersion,
         /// Among three boxes no replica can have moved.
         may_have_moved: bool,
+        /// Without a later map in the catalog, this may be a restore. The disks of the boxes that are out may then be from the
+        /// future that it has given up.
+        may_be_restored: bool,
     },
 }
 
@@ -39,7 +42,7 @@ impl Missed {
             return Ok(if agreed == map.version {
                 Missed::PerhapsMaps
             } else {
-                Missed::Maps { agreed, may_have_moved }
+                Missed::Maps { agreed, may_have_moved, may_be_restored: agreed < map.version }
             });
         }
         if !map.to_ballot().is_behind(agreed.0) {
@@ -51,11 +54,12 @@ impl Missed {
 
     /// Puts the first map of the term beyond them.
     pub fn leap(self, map: &mut Map, unix_ms: u64) {
-        if let Missed::Maps { agreed, .. } = self {
+        if let Missed::Maps { agreed, may_be_restored, .. } = self {
             map.version = map.version.max(agreed);
             // Each box is searched for a doubling that they have begun, and for the replicas that they have moved there.
             map.partitions.iter_mut().for_each(forgotten::doubt);
-            map.boxes.iter_mut().flatten().for_each(Member::forget_boot);
+            let shut_out = if may_be_restored { Map::retire_boot } else { Map::forget_boot };
+            map.members_that(|_, _| true).iter().for_each(|box_id| shut_out(map, box_id));
         }
         if self != Missed::Nothing {
             map.version.0 += TRUST_MAPS_LEAP;

@@ -1,9 +1,10 @@
 //! Partitions that an operator's word leaves with fewer than two replicas. Nothing can catch up from those, so they get
 //! [blank](protocol::Membership::add_blank) ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use layout::{BoxId, Map, Member, Partition, PartitionId};
+use layout::{BoxId, Map, Member, Partition, PartitionId, Site};
 use protocol::Replica;
 
 use crate::placement::Move;
@@ -22,13 +23,40 @@ pub fn blanks(map: &Map, serving: impl Fn(BoxId) -> bool) -> Vec<Move> {
             let used = *arrays_used.entry(box_id).or_insert_with(|| map.replicas_on(box_id).count() as u32);
             let is_near =
                 |other| map.member(other).is_some_and(|it| !it.rack.is_empty() && it.rack == member.rack);
-            (used < map.geometry.arrays).then(|| (partition.on(is_near).len(), member.draining, used, box_id))
+            let bytes_each = Reverse(member.region_bytes / u64::from(used + 1));
+            (used < map.geometry.arrays)
+                .then(|| (partition.on(is_near).len(), member.draining, bytes_each, used, box_id))
         };
         let (.., used, to) = candidates.filter_map(rank).min()?;
         arrays_used.insert(to, used + 1);
         Some(Move { partition: id, position, to })
     };
     map.each_partition().filter_map(blank).collect()
+}
+
+/// The replicas that a disk has no slots for.
+fn misfits(map: &Map, box_id: BoxId, level: u8, lacking: &[PartitionId]) -> Vec<(PartitionId, Replica)> {
+    let replicas = map.replicas_on(box_id).map(|(id, own, _)| (id, own));
+    replicas.filter(|(id, _)| lacking.contains(id) || level < map.partition(*id).growth.level()).collect()
+}
+
+/// Whether [`cut_to_fit`] would leave each partition a replica on a box that `is_in`. Any other may be lost, or be cut in
+/// its turn, and then this disk has the last copy.
+pub fn can_cut(
+    map: &Map,
+    box_id: BoxId,
+    level: u8,
+    lacking: &[PartitionId],
+    is_in: impl Fn(BoxId) -> bool,
+) -> bool {
+    misfits(map, box_id, level, lacking).into_iter().all(|(id, own)| {
+        let partition = map.partition(id);
+        let has_keys = |(replica, site): (Replica, Site)| {
+            let may_be_blank = site.has_moved() && partition.membership.trusted().contains(replica);
+            replica != own && replica != Replica::Incoming && is_in(site.box_id) && !may_be_blank
+        };
+        own == Replica::Incoming || partition.replicas().any(has_keys)
+    })
 }
 
 /// Makes the map ask no more of a trusted disk than it has slots for. One from before a move is `lacking` arrays, and one
@@ -42,12 +70,10 @@ pub fn cut_to_fit(
     present: impl Fn(BoxId) -> bool,
 ) {
     map.member_mut(box_id).into_iter().for_each(|member| member.level = member.level.min(level));
-    for (id, own, _) in Vec::from_iter(map.replicas_on(box_id)) {
+    for (id, own) in misfits(map, box_id, level, lacking) {
         let partition = map.partition_mut(id);
-        if lacking.contains(&id) || level < partition.growth.level() {
-            let left = partition.on(&present).without(own).without(Replica::Incoming);
-            let forks = left.len() == 1 && own != Replica::Incoming;
-            partition.forget(if forks { partition.membership.members().minus(left) } else { own.into() });
-        }
+        let left = partition.on(&present).without(own).without(Replica::Incoming);
+        let forks = left.len() == 1 && own != Replica::Incoming;
+        partition.forget(if forks { partition.membership.members().minus(left) } else { own.into() });
     }
 }

@@ -228,7 +228,7 @@ async fn rewrite_labels(
     }
     // A box that is only frozen or cut off would otherwise serve again without being searched.
     for box_id in map.members_that(|_, _| true).minus(believed().map(|it| it.0).collect()).iter() {
-        map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
+        map.forget_boot(box_id);
     }
     map.partitions.iter_mut().for_each(|partition| partition.membership.leap_generations(GENERATIONS_LEAP));
     let Some(()) = evidence.follow_heirs(&mut map).await? else { return Ok(None) };

@@ -148,7 +148,10 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
             }
             host.sleep(PATIENCE / 10).await;
         }
-        Err(refuse("the box is trusted until it restarts, but no mender has let it in yet; is one running?"))
+        Err(refuse(
+            "the box is trusted until it restarts, but no mender has let it in yet; is one running? \
+             A disk from before a move or a doubling also waits until each key that this has touched has another replica in reach",
+        ))
     };
     host.timeout(PATIENCE * LOOKS_MAX / 5, plead)
         .await

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{BoxId, Map, Member, PartitionId};
+use layout::{BoxId, Map, PartitionId};
 use protocol::{BoxSet, Disk, Replica};
 
 use super::common::{Error, PATIENCE};
@@ -92,7 +92,7 @@ impl Evidence<'_> {
             };
             let replicas = Vec::from_iter(map.replicas_on(box_id).map(may_lack));
             if replicas.iter().any(|it| it.2) {
-                map.member_mut(box_id).into_iter().for_each(Member::forget_boot);
+                map.forget_boot(box_id);
             }
             for (id, replica, _) in replicas.into_iter().filter(|it| it.2) {
                 map.partition_mut(id).trust(replica);

@@ -108,15 +108,20 @@ fn a_disk_from_before_a_restore_undoes_no_later_write() {
 
 #[test]
 fn a_disk_that_was_catching_up_before_a_restore_undoes_no_later_write() {
-    bring_back_a_disk_that_was_catching_up(true);
+    bring_back_a_disk_that_was_catching_up(true, |_| {});
 }
 
 #[test]
 fn a_disk_that_was_not_yet_fenced_before_a_restore_undoes_no_later_write() {
-    bring_back_a_disk_that_was_catching_up(false);
+    bring_back_a_disk_that_was_catching_up(false, |_| {});
 }
 
-fn bring_back_a_disk_that_was_catching_up(was_fenced: bool) {
+#[test]
+fn a_disk_that_an_earlier_release_left_catching_up_undoes_no_write_after_a_restore() {
+    bring_back_a_disk_that_was_catching_up(true, |map| map.lineages.clear());
+}
+
+fn bring_back_a_disk_that_was_catching_up(was_fenced: bool, relabel: fn(&mut Map)) {
     play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
         let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
         restart(pool, [model]);
@@ -135,8 +140,16 @@ fn bring_back_a_disk_that_was_catching_up(was_fenced: bool) {
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
         })
         .await?;
-        let abandoned =
+        let mut abandoned =
             if was_fenced { image_of(model) } else { before_the_fence.take().ok_or("no image")? };
+        for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+            let bytes = &mut abandoned[address as usize..];
+            let label: Option<layout::Label> = layout::unseal(bytes);
+            let Some(mut label) = label else { continue };
+            relabel(&mut label.map);
+            let sealed = layout::seal(&label);
+            bytes[..sealed.len()].copy_from_slice(&sealed);
+        }
         restore(pool, &images).await;
         write_all(pool, &server, "restored").await?;
         pool.world.sleep(ms(500)).await;
@@ -234,6 +247,42 @@ fn a_box_that_was_added_after_the_copy_does_not_mix_its_keys_into_a_restore() {
         none_but(&server, "copied").await?;
         added.lose_power(&pool.world);
         all_are(pool, &server, "copied").await
+    });
+}
+
+/// Two of five boxes are away, and are not put back. Nobody trusts their disks.
+#[test]
+fn trusting_a_restored_disk_lets_no_abandoned_one_in() {
+    let adjust = |recipe: &mut Recipe| {
+        recipe.boxes = 5;
+        four_partitions(recipe);
+        (recipe.has_witness_boxes, recipe.more_witness_boxes) = (false, 0);
+    };
+    play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
+        let images = outlive_a_copy(pool, &server).await?;
+        let bucket = pool.map().ok_or("no map")?.locate(b"seat 0").0;
+        let away = [Replica::A, Replica::B].map(|it| box_of(pool, bucket, it));
+        let is_restored = |model: &Rc<ModelBox>| !away.iter().any(|it| Rc::ptr_eq(it, model));
+        kill_all(pool, Role::Mender);
+        pool.catalog.keep_memos(0);
+        pool.network.boxes.iter().for_each(|model| model.lose_power(&pool.world));
+        for (model, image) in pool.network.boxes.iter().zip(images).filter(|it| is_restored(it.0)) {
+            roll_back(pool, model, image);
+            model.boot(&pool.world);
+        }
+        let addresses = pool.addresses();
+        let restored = pool.network.boxes.iter().filter(|it| is_restored(it));
+        let pleas = restored.map(|it| mender::admin::trust_disk(pool.operator(), &addresses, &it.address));
+        let elect = async {
+            pool.world.sleep(ms(5000)).await;
+            pool.start(Role::Mender);
+        };
+        let (trusted, ()) = futures::join!(futures::future::join_all(pleas), elect);
+        require(trusted.iter().any(Result::is_ok), &format!("no disk is trusted: {trusted:?}"))?;
+        pool.world.sleep(ms(2000)).await;
+        away.iter().for_each(|model| model.boot(&pool.world));
+        pool.world.sleep(ms(3000)).await;
+        none_but(&another_server(pool).await?.1.server, "copied").await
     });
 }
 

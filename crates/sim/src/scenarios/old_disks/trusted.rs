@@ -1,8 +1,10 @@
 //! An operator trusts a disk that is older than the map, or than the index.
 
+use super::super::answers::said;
 use super::super::growth::{
     first_key_in, has_doubled, leave_a_child_unborn, one_partition_of_many_keys, start_growing_mender,
 };
+use super::super::timelines::play_unaudited;
 use super::*;
 
 fn four_that_rebuild(recipe: &mut Recipe) {
@@ -103,5 +105,32 @@ fn a_trusted_disk_from_before_a_doubling_serves() {
         start_growing_mender(pool);
         has_doubled(pool).await?;
         story.tell(&[Wait(5000), GoBack, Wait(2000), KEEP_ONE, Trust(OLD), Served, Up(THIRD), Recovers]).await
+    });
+}
+
+/// Neither has slots for the partition, so its only usable replica is on the box that is down.
+#[test]
+fn two_trusted_disks_from_before_a_doubling_erase_no_key() {
+    let adjust = |recipe: &mut Recipe| {
+        with_many_keys(recipe);
+        (recipe.boxes, recipe.more_witness_boxes) = (5, 2);
+    };
+    play_unaudited(4, adjust, async |pool, caller| {
+        let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));
+        said(server.put("seat", "sold").await)?;
+        story.tell(&[Wait(2000), Shelve(OLD | LAGGING), KillMender]).await?;
+        start_growing_mender(pool);
+        has_doubled(pool).await?;
+        story.tell(&[Wait(5000), Down(THIRD), Swap(OLD | LAGGING), Wait(2000)]).await?;
+        for model in story.each(OLD | LAGGING) {
+            let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await;
+            let is_trusted =
+                trusted.as_ref().err().is_none_or(|it| it.to_string().contains("is trusted until"));
+            require(is_trusted, &format!("the command ends as {trusted:?}"))?;
+        }
+        story.tell(&[Wait(3000), Up(THIRD), Wait(5000)]).await?;
+        let get = async || Ok(said(server.get("seat").await)?.map(|it| it.value));
+        let found = pool.eventually(ms(10_000), get).await?;
+        require(found == Some("sold".into()), &format!("a get answers with {found:?}"))
     });
 }
