@@ -25,12 +25,10 @@ The first version leapt in the map that also let the boxes in. They had been jud
 
 **Fix.** The box is let in at its own level, without the replicas that it has no slots for. Where that leaves one replica, the partition gets a [blank one](bug-keys-with-one-replica-stay-closed.md).
 The first version kept the box out if that left some partition with none in reach. With two of five boxes down, the command then failed as before, and no tool could use what had been spared.
-Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again.
+Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again. So is a disk from before a doubling beside one replica: that case is open.
 
 `status` also advised the command where too few labels were left for any election. It now names only `recover-map` there.
 
-**Cost.** What only that disk has of those partitions is lost too. That matters if the second replica has lagged since before the copy, through the whole move or doubling, or if both others are lost. The command says so.
-
 **Not taken.** To format the disk would also lose its replicas that still fit. To keep all its writes takes a doubling of a box that is closed.
 
-**Tests.** `a_trusted_disk_from_before_a_doubling_serves` and `a_trusted_disk_from_before_a_move_serves`.
+**Tests.** `a_trusted_disk_from_before_a_doubling_serves`, as an expected failure, and `a_trusted_disk_from_before_a_move_serves`.

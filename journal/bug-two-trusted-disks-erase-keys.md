@@ -6,10 +6,12 @@
 
 **Cause.** The first disk took the second for the replica that was left, and gave up its own and the absent one. The second then gave up the last.
 
-**Fix.** A disk gives a replica up only beside one that has been let in, and so has slots, and that cannot be blank. Until then the box stays out, and its disk is not touched.
+**Fix.** A disk gives a replica up only beside one that has been let in, and so has slots, and that cannot be blank. A disk from before a doubling needs two. Until then the box stays out, and its disk is not touched.
+
+The first version asked for one in both cases. Two of ten runs then lost 1 and 3 keys. In the second, replicas lagged amid a doubling, so the last one had probably missed a child's birth. That was not traced.
 
 **Not taken.** To give up only the disk's own replica would spare a box that is down. But if that box is lost, the last copy is gone.
 
-**Cost.** `trust-disk` cannot open such a pool until one of the other boxes returns. The map does not say which replicas are blank, so any that is trusted and has moved counts as one.
+**Cost.** `trust-disk` again opens no key with a disk from before a doubling. The map does not say which replicas are blank, so any that is trusted and has moved counts as one.
 
 **Test.** `two_trusted_disks_from_before_a_doubling_erase_no_key`.

@@ -41,7 +41,8 @@ fn misfits(map: &Map, box_id: BoxId, level: u8, lacking: &[PartitionId]) -> Vec<
 }
 
 /// Whether [`cut_to_fit`] would leave each partition a replica on a box that `is_in`. Any other may be lost, or be cut in
-/// its turn, and then this disk has the last copy.
+/// its turn, and then this disk has the last copy. A disk from before a doubling needs two, for one alone may lack the
+/// child that a key has moved to.
 pub fn can_cut(
     map: &Map,
     box_id: BoxId,
@@ -55,7 +56,8 @@ pub fn can_cut(
             let may_be_blank = site.has_moved() && partition.membership.trusted().contains(replica);
             replica != own && replica != Replica::Incoming && is_in(site.box_id) && !may_be_blank
         };
-        own == Replica::Incoming || partition.replicas().any(has_keys)
+        let needed = if level < partition.growth.level() { 2 } else { 1 };
+        own == Replica::Incoming || partition.replicas().filter(|&it| has_keys(it)).count() >= needed
     })
 }
 

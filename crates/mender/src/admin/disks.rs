@@ -150,7 +150,7 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
         }
         Err(refuse(
             "the box is trusted until it restarts, but no mender has let it in yet; is one running? \
-             A disk from before a move or a doubling also waits until each key that this has touched has another replica in reach",
+             A disk from before a move or a doubling also waits until the other replicas of those keys serve",
         ))
     };
     host.timeout(PATIENCE * LOOKS_MAX / 5, plead)

@@ -8,7 +8,7 @@ use crate::say::say;
 
 const TRUST_COST: &str = "\
 If the disk is old, the writes that only it and the missing box had are lost, and gets answer with what was before them. \
-If it is from before a move or a doubling of the index, all that it has of those keys is given up. \
+If it is from before a move, the keys that have moved to it are served from one other replica. \
 The keys have at most two copies until the missing box is rebuilt. \
 Start the missing box, or the witnesses that `status` names, instead if you can: that loses nothing.";
 
