@@ -120,6 +120,16 @@ impl Places<'_> {
         is_overloaded
     }
 
+    /// For one whose turn has come soon: its lines may be a little longer than it found them.
+    pub fn note_short_wait(&self) {
+        let mut lines = self.lines.0.borrow_mut();
+        for &(key, before) in self.keys.borrow().iter() {
+            let line = lines.get_mut(key).expect("it is in this line");
+            let served = line.gone.served - before.served;
+            line.length_max = line.length_max.map(|most| most.max(served + served / OVERLOADED_SHARE + 2));
+        }
+    }
+
     /// Leaves the lines, to go on outside them.
     pub fn step_aside(&self) {
         self.leave(|gone| gone.stuck += 1);

@@ -261,7 +261,12 @@ impl Coordinator {
 
     async fn await_turn(&self, places: &Places<'_>) -> Result<(), Error> {
         let host = self.shared.host();
-        match host.timeout(self.errand().time_left()? * 3 / 4, places.turn()).await {
+        let (joined_at, time_left) = (host.now(), self.errand().time_left()?);
+        let turn = host.timeout(time_left * 3 / 4, places.turn()).await;
+        if host.now() < joined_at + time_left / 4 {
+            places.note_short_wait();
+        }
+        match turn {
             Some(streak) if streak.is_multiple_of(STREAK_MAX) => {
                 let pause = self.shared.context().round_trip.get() * BREAK_ROUND_TRIPS;
                 host.sleep(pause.min(self.errand().time_left()? / 4)).await;

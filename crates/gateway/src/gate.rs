@@ -24,13 +24,16 @@ const REVIEW_PAUSE: Duration = Duration::from_millis(1);
 const LATENESS_MAX: Duration = Duration::from_millis(1);
 /// A review adds or takes one place in so many.
 const STEP_DIVISOR: usize = 8;
+/// A turn that has outlasted so many reviews is waiting for something else than the thread, and loses its place.
+const TURN_REVIEWS_MAX: u32 = 12;
 /// So many places go to the newest, for each client that gives up.
 const NEWEST_PER_LEAVER: usize = 16;
 const NEWEST_MAX: usize = 4096;
 
 pub struct Gate {
     places: Cell<usize>,
-    taken: Cell<usize>,
+    /// By the number of their ticket: how many reviews their present turn has outlasted.
+    holders: RefCell<BTreeMap<u64, u32>>,
     /// By the number of their ticket. Nobody waits while a place is free.
     waiting: RefCell<BTreeMap<u64, Rc<Task>>>,
     tickets: Cell<u64>,
@@ -47,19 +50,23 @@ pub struct Ticket {
 
 impl Gate {
     pub fn new() -> Rc<Gate> {
-        let (taken, waiting, tickets, for_newest, crowded) = Default::default();
-        Rc::new(Gate { places: PLACES_MIN.into(), taken, waiting, tickets, for_newest, crowded })
+        let (holders, waiting, tickets, for_newest, crowded) = Default::default();
+        Rc::new(Gate { places: PLACES_MIN.into(), holders, waiting, tickets, for_newest, crowded })
     }
 
     pub fn has_room(&self) -> bool {
-        self.taken.get() < self.places.get()
+        self.taken() < self.places.get()
+    }
+
+    fn taken(&self) -> usize {
+        self.holders.borrow().len()
     }
 
     /// If the ticket has to wait, `task` is woken when it has its place.
     pub fn join(self: &Rc<Gate>, task: &Rc<Task>) -> Ticket {
         let number = self.tickets.replace(self.tickets.get() + 1);
         if self.has_room() {
-            self.taken.update(|taken| taken + 1);
+            self.holders.borrow_mut().insert(number, 0);
         } else {
             self.waiting.borrow_mut().insert(number, task.clone());
         }
@@ -75,7 +82,7 @@ impl Gate {
     }
 
     fn wanted(&self) -> usize {
-        self.taken.get() + self.waiting.borrow().len()
+        self.taken() + self.waiting.borrow().len()
     }
 
     fn fill(&self) {
@@ -83,21 +90,25 @@ impl Gate {
         while self.has_room() {
             let for_newest = self.for_newest.replace(self.for_newest.get().saturating_sub(1));
             let next = if for_newest > 0 { waiting.pop_last() } else { waiting.pop_first() };
-            let Some((_, task)) = next else { break };
-            self.taken.update(|taken| taken + 1);
+            let Some((number, task)) = next else { break };
+            self.holders.borrow_mut().insert(number, 0);
             task.wake();
         }
     }
 
     fn review(&self, is_behind: bool) {
+        self.holders.borrow_mut().retain(|_, reviews| {
+            *reviews += 1;
+            *reviews <= TURN_REVIEWS_MAX
+        });
         let places = self.places.get();
         if is_behind {
-            let in_use = places.min(self.taken.get());
+            let in_use = places.min(self.taken());
             self.places.set((in_use - in_use / STEP_DIVISOR).max(PLACES_MIN));
         } else if self.wanted() > places {
             self.places.set(places + places / STEP_DIVISOR);
-            self.fill();
         }
+        self.fill();
     }
 
     /// Fits the number of places to what gets done. It asks one home at a time, so one that stalls closes nothing.
@@ -126,10 +137,14 @@ impl Ticket {
         !self.gate.waiting.borrow().contains_key(&self.number)
     }
 
+    pub fn begin_turn(&self) {
+        self.gate.holders.borrow_mut().entry(self.number).and_modify(|reviews| *reviews = 0);
+    }
+
     /// Takes a place though none is free.
     pub fn push_in(&self) {
         if self.gate.waiting.borrow_mut().remove(&self.number).is_some() {
-            self.gate.taken.update(|taken| taken + 1);
+            self.gate.holders.borrow_mut().insert(self.number, 0);
         }
     }
 }
@@ -137,8 +152,22 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         if self.gate.waiting.borrow_mut().remove(&self.number).is_none() {
-            self.gate.taken.update(|taken| taken - 1);
+            self.gate.holders.borrow_mut().remove(&self.number);
             self.gate.fill();
         }
+    }
+}
+
+#[test]
+fn turns_that_only_wait_lose_their_places_though_the_thread_is_behind() {
+    let (gate, task) = (Gate::new(), Rc::default());
+    let holders = Vec::from_iter((0..PLACES_MIN).map(|_| gate.join(&task)));
+    let waiter = gate.join(&task);
+    for are_working in [true, false] {
+        for _ in 0..2 * TURN_REVIEWS_MAX {
+            holders.iter().filter(|_| are_working).for_each(Ticket::begin_turn);
+            gate.review(true);
+        }
+        assert_eq!(waiter.has_place(), !are_working);
     }
 }

@@ -27,6 +27,8 @@ pub const SOCKETS_BYTES_MAX: u64 = 16 << 20;
 const EAGER_BYTES_MAX: usize = 32 << 20;
 /// A blocked send goes on when a third of its socket is free, which is at most 1.4 MiB on Linux. redis-py waits 5 s.
 const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// A client that closes its side this soon after its commands may be listening, as `nc` is.
+const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// `redis.asyncio` gives a whole pipeline those 5 s.
 const REDIS_PY_WAIT_MAX: Duration = Duration::from_millis(1500);
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
@@ -61,6 +63,8 @@ pub struct Intake<R> {
     pub library: Library,
     /// The first tick since the last lull.
     busy_since: Option<Time>,
+    /// The same, or when something has last come since.
+    heard_at: Option<Time>,
     worker: Rc<Worker>,
     task: Rc<Task>,
     account: Rc<Account>,
@@ -86,6 +90,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             has_written: false,
             library: Library::default(),
             busy_since: None,
+            heard_at: None,
             worker: store.worker.clone(),
             task: store.task.clone(),
             account: store.account.clone(),
@@ -133,7 +138,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
-        (self.wanted_bytes, self.busy_since) = (0, None);
+        (self.wanted_bytes, self.busy_since, self.heard_at) = (0, None, None);
         let received_bytes = self.input.received_bytes;
         self.overdue_bytes = self.overdue_bytes.min(received_bytes);
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
@@ -208,6 +213,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
                         self.note_departure();
                     }
                     read?;
+                    self.heard_at = Some(self.worker.now());
                 }
                 () = self.task.tick() => {}
             }
@@ -217,7 +223,8 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     fn note_departure(&mut self) {
-        self.task.closed_at.set(Some(self.worker.now()));
+        let now = self.worker.now();
+        self.task.is_abandoned.set(self.heard_at.is_some_and(|heard_at| now >= heard_at + CLOSE_DELAY_MAX));
         self.departure = Some(Departure::new(&self.worker.shared));
     }
 
@@ -232,6 +239,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         // No socket holds so many replies, so this client reads them while it sends. It can wait.
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
         self.busy_since.get_or_insert(now);
+        self.heard_at.get_or_insert(now);
         let cannot_wait =
             is_stalled || (self.library == Library::RedisPy && self.busy_for() >= REDIS_PY_WAIT_MAX);
         let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;

@@ -60,6 +60,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         });
         let has_place = ticket.has_place();
         admission.has_begun |= has_place;
+        ticket.begin_turn();
         has_place
     }
 

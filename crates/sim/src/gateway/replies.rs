@@ -298,11 +298,11 @@ fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_o
     for (wait_ms, expected) in [(1000, "-UNAVAILABLE"), (0, ":1")] {
         play_with(with_large_index, async move |scene, mut client| {
             scene.delay_frames(ms(100));
-            client.send("DBSIZE\r\n").await?;
+            client.send("DBSIZE\r\nDBSIZE\r\n").await?;
             scene.pool.world.sleep(ms(wait_ms)).await;
             client.0.shutdown().await.unwrap();
-            let reply = client.reply().await.unwrap();
-            require(reply.starts_with(expected), reply)
+            let replies = [client.reply().await.unwrap(), client.reply().await.unwrap()];
+            require(replies.iter().all(|reply| reply.starts_with(expected)), format!("{replies:?}"))
         });
     }
 }

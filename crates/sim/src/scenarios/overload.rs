@@ -17,12 +17,34 @@ async fn buy(pool: &Pool, caller: &Caller, buyer: u32) -> (bool, fabric::Time) {
     (outcome.is_ok(), pool.world.now() - began)
 }
 
+fn adjust(recipe: &mut Recipe) {
+    make_roomy(recipe, 3, 1);
+    (recipe.client.timeout, recipe.client.calls_max) = (ms(2000), 10_000);
+}
+
+#[test]
+fn steady_buyers_are_served_again_after_a_spike() {
+    play_on_seeds(2, adjust, async |pool, caller| {
+        pool.auditor.is_hasty.set(true);
+        pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        let calm_at = pool.world.now() + ms(8000);
+        let keep_buying = async |buyer| {
+            while pool.world.now() < calm_at + ms(2000) {
+                let (is_done, _) = buy(pool, &caller, buyer).await;
+                assert!(is_done || pool.world.now() < calm_at, "a steady buyer is still refused");
+                pool.world.sleep(ms(5)).await;
+            }
+        };
+        futures::join!(
+            join_all((0..20).map(keep_buying)),
+            join_all((20..200).map(|it| buy(pool, &caller, it)))
+        );
+        Ok(())
+    });
+}
+
 #[test]
 fn an_overloaded_key_keeps_its_rate_and_refuses_the_rest_at_once() {
-    let adjust = |recipe: &mut Recipe| {
-        make_roomy(recipe, 3, 1);
-        (recipe.client.timeout, recipe.client.calls_max) = (ms(2000), 10_000);
-    };
     play_on_seeds(2, adjust, async |pool, caller| {
         pool.auditor.is_hasty.set(true);
         pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
