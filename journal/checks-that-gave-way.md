@@ -18,7 +18,6 @@ While witnesses were built, twenty checks were weakened, most of them just after
 | `21e57566`, `0e31de95` | A hold could last longer by any doubt that its server reported. | The doubt may not exceed the distance between the slowest and the fastest simulated clock. In a sale with clocks an hour off that is still wide. Both seeds are pinned. |
 | `10c4c75a`, `a3630bf5` | Two rows of untraced failures were deleted. | They are open again in [TESTING.md](../TESTING.md#open). "A server uses a freed array" did not show in 10,000 seeds, and its cause is unknown. |
 
-**The stricter audits, the bound on doubt and the shorter exemption are not in the tree yet.**
 The stricter audits passed seeds 0 to 9,999 on the store of `750bf086` with the fix for holds, so they had hidden nothing there. None has a planted bug that only its stricter form would find.
 
 ## The others

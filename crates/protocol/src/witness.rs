@@ -101,6 +101,11 @@ impl Witnesses {
         self.current
     }
 
+    /// The list that goes. It is the same as the one that stays, unless a change is under way.
+    pub fn former(self) -> BoxSet {
+        self.former
+    }
+
     /// Those of both lists.
     pub fn all(self) -> BoxSet {
         self.current | self.former

@@ -217,12 +217,31 @@ impl Row {
         }
     }
 
-    fn judge(&self, calm_at: Duration) -> Result<(), String> {
+    fn judge(&self, calm_at: Duration, spread: Duration) -> Result<(), String> {
+        if let Some(call) = self.0.iter().flatten().find(|call| call.lead > spread + TOLERANCE) {
+            return Err(format!("a server doubts the time by more than the clocks' {spread:?}: {call:?}"));
+        }
         self.0.iter().try_for_each(|calls| judge(calls))?;
         let is_sold =
             self.0.iter().flatten().any(|call| call.finding == Finding::Won && call.began > calm_at);
         is_sold.then_some(()).ok_or("no seat is sold after the faults".into())
     }
+}
+
+/// Runs `faults`, and also returns how far apart the slowest and the fastest clock were that any node has had meanwhile.
+async fn with_spread<T>(pool: &Pool, faults: impl Future<Output = T>) -> (T, Duration) {
+    let (mut faults, mut least_ms, mut most_ms) = (std::pin::pin!(faults), 0, 0);
+    let watch = std::future::poll_fn(|context| {
+        let progress = faults.as_mut().poll(context);
+        for node in pool.nodes.borrow().iter() {
+            let (stepped_ms, lost_ms) =
+                (node.process.stepped_ms.get(), node.process.unnoticed.get().as_millis());
+            least_ms = least_ms.min(stepped_ms).min(-(lost_ms as i64));
+            most_ms = most_ms.max(stepped_ms);
+        }
+        progress
+    });
+    (watch.await, Duration::from_millis(most_ms.abs_diff(least_ms)))
 }
 
 /// Every server keeps reaching for every seat, while `faults` runs and for some holds more. By then all must be well.
@@ -249,14 +268,14 @@ pub async fn sale(pool: &Rc<Pool>, faults: impl Future<Output = Result<(), Strin
     let buyers = join_all((0..SEATS * SERVERS_MAX).map(|buyer| buy(buyer % SEATS, buyer / SEATS)));
     let script = async {
         world.sleep(HOLD).await;
-        let outcome = faults.await;
+        let (outcome, spread) = with_spread(pool, faults).await;
         let calm_at = world.now();
         world.sleep(HOLD * 3).await;
         is_over.set(true);
-        outcome.map(|()| calm_at)
+        outcome.map(|()| (calm_at, spread))
     };
-    let calm_at = futures::join!(buyers, script).1?;
-    rows.iter().try_for_each(|row| row.borrow().judge(calm_at))
+    let (calm_at, spread) = futures::join!(buyers, script).1?;
+    rows.iter().try_for_each(|row| row.borrow().judge(calm_at, spread))
 }
 
 /// The pool for [`under_faults`].

@@ -32,7 +32,6 @@ async fn keep_answering<T>(pool: &Pool, saboteur: &Saboteur, besieged: Option<&s
         let Some(map) = labels.map(|label| label.map).max_by_key(Map::to_ballot) else { continue };
         let trust = async |(_, Member { address, .. }): (BoxId, &Member)| {
             pool.world.note(format_args!("=== the operator trusts {address}"));
-            pool.auditor.disks.trusted.borrow_mut().insert(address.clone());
             if mender::admin::trust_disk(pool.operator(), &pool.addresses(), address).await.is_ok() {
                 pool.count("disks trusted", 1);
             }

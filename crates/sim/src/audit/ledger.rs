@@ -2,7 +2,7 @@
 //!
 //! A state counts as committed once it has been durable at two positions of the newest map. That is never earlier than
 //! the protocol's own rule says, so the ledger may miss a commit but never invents one. A commit is taken back
-//! only if one of its two holders loses it before it has been secured. The ledger demands:
+//! only if one of its two holders loses it before it has been secured, and no caller has seen it. The ledger demands:
 //!
 //! - No rank is given to two states.
 //! - Every state above the last committed one descends from it, also in a disk image that would be believed.
@@ -134,7 +134,7 @@ impl Ledger {
             let states = anatomy.slots_of(bucket).filter_map(|slot| anatomy.state(bucket, model.word(slot)));
             let held = states.map(|state| state.rank).max();
             for holder in map.replicas(bucket.partition).filter(|it| it.address == model.address) {
-                lineage.go_back(&holder, held);
+                lineage.go_back(&holder, held, self.auditor.seq_seen(bucket));
             }
         }
     }

@@ -158,10 +158,11 @@ impl Lineage {
     }
 
     /// `holder` has gone back to the rank `held`, and its witnesses cannot tell. So no later state had been secured there,
-    /// and unless all three have had it, that copy counts for nothing.
-    pub fn go_back(&mut self, holder: &ReplicaFacts, held: Option<Rank>) {
+    /// and unless all three have had it, that copy counts for nothing. But what a caller has `seen` stays committed.
+    pub fn go_back(&mut self, holder: &ReplicaFacts, held: Option<Rank>, seen: Option<u64>) {
         for (id, State { facts, durable_on, positions, .. }) in self.states.iter_mut().enumerate() {
-            if Some(facts.rank) > held && positions.len() < 3 && durable_on.remove(holder.address) {
+            let is_unseen = Some(facts.rank) > held && Some(facts.rank.seq) > seen;
+            if is_unseen && positions.len() < 3 && durable_on.remove(holder.address) {
                 self.shaken.extend((positions.len() == 2).then_some(id));
                 *positions = positions.without(holder.position);
             }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{BoxId, Bucket, Label, Map, MapVersion, Series};
-use protocol::Notch;
+use layout::{BoxId, Bucket, Label, Map, MapVersion, Scratch, Series};
+use protocol::{Notch, Witnesses};
 
 use super::Auditor;
 use crate::anatomy::{Anatomy, Place, notch_in_image};
@@ -26,10 +26,12 @@ pub struct Disks {
     changed_at: RefCell<BTreeMap<String, MapVersion>>,
     /// By box: the series in which its disk was exposed from the moment at which it came.
     exposed: RefCell<BTreeMap<String, Series>>,
-    /// The boxes that an operator has vouched for.
-    pub trusted: RefCell<BTreeSet<String>>,
     /// An operator gives up two replicas of a partition.
     pub may_keep_one: std::cell::Cell<bool>,
+    /// The boots that an operator's word has reached.
+    trusted: RefCell<BTreeSet<u64>>,
+    /// The highest seq that a caller has been told of.
+    seen: RefCell<BTreeMap<Bucket, u64>>,
     /// By bucket and box, in order.
     arrivals: RefCell<BTreeMap<Bucket, BTreeMap<String, Vec<Arrival>>>>,
 }
@@ -51,12 +53,16 @@ impl Auditor {
 
     /// Whether every check must fail on a disk with this notch.
     pub fn is_exposed(&self, series: Series, notch: Option<Notch>) -> bool {
+        self.is_exposed_by(|witnesses| witnesses, series, notch)
+    }
+
+    fn is_exposed_by(&self, lists: fn(Witnesses) -> Witnesses, series: Series, notch: Option<Notch>) -> bool {
         let Some(map) = self.newest_map() else { return false };
         let Some(member) = map.member(series.box_id).filter(|it| it.series == series.since) else {
             return true;
         };
         let higher = self.notes_of(&map, series.box_id).into_iter().filter(|&(_, note)| note > notch);
-        member.witnesses.can_note(higher.map(|(keeper, _)| keeper).collect())
+        lists(member.witnesses).can_note(higher.map(|(keeper, _)| keeper).collect())
     }
 
     /// Whether a member has only two witnesses, and so needs both once it has restarted.
@@ -65,12 +71,20 @@ impl Auditor {
         self.newest_map().and_then(list).is_some_and(|list| list.len() < 3)
     }
 
-    /// Whether the box at `witness` is on the list of the member at `address`.
-    pub fn is_witness_of(&self, witness: &str, address: &str) -> bool {
-        let is_listed = |map: Rc<Map>| {
-            Some(map.member(map.find(address)?)?.witnesses.all().contains(map.find_any(witness)?))
-        };
-        self.newest_map().and_then(is_listed).unwrap_or(true)
+    /// The addresses of a member's witnesses that are still in the pool.
+    pub fn witnesses_of<'a>(map: &'a Map, address: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+        let list = map.find(address).and_then(|box_id| map.member(box_id)).map(|it| it.witnesses.all());
+        map.addresses().filter(move |it| list.is_some_and(|list| list.contains(it.0))).map(|it| &**it.1)
+    }
+
+    /// Whether an operator has vouched for a box since it last started.
+    pub fn is_trusted(&self, model: &ModelBox) -> bool {
+        self.disks.trusted.borrow().contains(&model.greeting().boot.0)
+    }
+
+    /// The highest seq of a bucket that any caller has been told of.
+    pub fn seq_seen(&self, bucket: Bucket) -> Option<u64> {
+        self.disks.seen.borrow().get(&bucket).copied()
     }
 
     /// Call this just before a box gets `image` for its disk.
@@ -113,8 +127,14 @@ impl Auditor {
     /// If only two boxes have ever had what a caller is told, neither can go back to before it unnoticed.
     pub fn require_secured(&self, key: &[u8], version: u64) {
         if let [bucket] = self.homes(key)[..] {
-            self.is_secured(bucket, self.seq_of(key, version))
-                .unwrap_or_else(|breach| self.world.fail(breach));
+            let seq = self.seq_of(key, version);
+            self.disks
+                .seen
+                .borrow_mut()
+                .entry(bucket)
+                .and_modify(|seen| *seen = seq.max(*seen))
+                .or_insert(seq);
+            self.is_secured(bucket, seq).unwrap_or_else(|breach| self.world.fail(breach));
         }
     }
 
@@ -128,11 +148,9 @@ impl Auditor {
         if holders.len() != 2 || self.has_seen_damage() || !self.disks.changed_at.borrow().is_empty() {
             return Ok(());
         }
-        // In a joint map the former list alone may expose it. The new one must, once that is settled.
-        let is_settled = |box_id| self.newest_map()?.member(box_id).map(|it| it.witnesses.is_settled());
-        let is_unsecured = |it: &Arrival| {
-            is_settled(it.series.box_id) == Some(true) && !self.is_exposed(it.series, it.notch)
-        };
+        // A check hears both lists of a joint map. The former must expose it until the new one is settled.
+        let in_force = |lists: Witnesses| if lists.is_new() { lists } else { Witnesses::of(lists.former()) };
+        let is_unsecured = |it: &Arrival| !self.is_exposed_by(in_force, it.series, it.notch);
         let unsecured = holders.iter().find(|(_, it)| is_unsecured(it));
         unsecured.map_or(Ok(()), |(address, _)| {
             Err(format!(
@@ -207,7 +225,7 @@ impl WitnessAudit {
         let is_in_order = map.member(box_id).is_some_and(|member| {
             member.admits(model.greeting().boot) && auditor.is_intact_since(model, member.formatted)
         });
-        if is_in_order && !auditor.disks.trusted.borrow().contains(&model.address) {
+        if is_in_order && !auditor.is_trusted(model) {
             return Err("shuts a box whose disk is intact".into());
         }
         Ok(())
@@ -255,6 +273,12 @@ impl WitnessAudit {
 
 impl Observer for WitnessAudit {
     fn before(&self, access: &Access) -> bool {
+        let greeting = access.target.greeting();
+        if access.sender.name == "operator"
+            && matches!(access.verb, Verb::Write { address, .. } if address == Scratch::of(greeting).trusted)
+        {
+            self.0.disks.trusted.borrow_mut().insert(greeting.boot.0);
+        }
         if !matches!(access.verb, Verb::Read { .. }) && access.sender.name != "operator" {
             self.0.report(access, self.judge(access));
         }
