@@ -129,7 +129,8 @@ impl<A: Answer> Canvass<A> {
             }
         }
         if A::MAY_WRITE {
-            let boxes = Vec::from_iter(ours.iter().map(|(box_id, it)| (*box_id, it.link(), it.identity())));
+            let boxes =
+                Vec::from_iter(ours.iter().map(|(box_id, it)| (*box_id, it.link(), Some(it.identity()))));
             host.timeout(patience, disowned::erase_false_notes(&map, &boxes)).await;
         }
         let witnesses = Vec::from_iter(ours.iter().map(|(box_id, answer)| (*box_id, answer.link())));

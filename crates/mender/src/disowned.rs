@@ -22,8 +22,10 @@ pub fn running_beside<'a>(newest: &Map, found: impl Iterator<Item = &'a Identity
 
 /// Erases each note on a disowned disk that is above the notch of its box. A missing note is no answer, so that lets no
 /// disk pass which the other witnesses would not.
-pub async fn erase_false_notes(map: &Map, boxes: &[(BoxId, &Link, &Identity)]) {
-    let disowned = boxes.iter().filter(|(.., found)| found.is_disowned_by(map));
+///
+/// A box that serves is given without its identity. That was read before it was let in, and would disown it now.
+pub async fn erase_false_notes(map: &Map, boxes: &[(BoxId, &Link, Option<&Identity>)]) {
+    let disowned = boxes.iter().filter(|(.., found)| found.is_some_and(|it| it.is_disowned_by(map)));
     let erasures = disowned.flat_map(|&(keeper, its_link, _)| {
         let noted = boxes.iter().filter(move |it| it.0 != keeper);
         noted.filter_map(move |&(box_id, link, _)| Some(erase(map.series(box_id)?, link, (keeper, its_link))))

@@ -94,10 +94,15 @@ fn clients_that_give_up_and_reconnect_leave_a_gateway_most_of_its_rate() {
 #[test]
 fn a_crowd_is_served_in_turn_and_what_has_waited_for_half_the_timeout_is_refused_whole() {
     play_with(for_many_calls, async |scene, _| {
+        let has_begun = Cell::new(false);
         let ask = async |number| {
-            // In ten waves. Within one, the simulator draws the order.
-            scene.pool.world.sleep(ms(10) * (number as u32 / 150)).await;
-            scene.dial().pipeline(&reads(number, 8)).await
+            // Among those who come at once, the simulator draws the order.
+            while number >= 150 && !has_begun.get() {
+                scene.pool.world.sleep(ms(10)).await;
+            }
+            let replies = scene.dial().pipeline(&reads(number, 8)).await;
+            has_begun.set(true);
+            replies
         };
         let all = scene.on_a_slow_core(join_all((0..1500).map(ask))).await;
         let is_refused =

@@ -384,3 +384,23 @@ fn boxes_that_return_after_recover_map_with_a_larger_index_are_let_in() {
         all_are(pool, &another_server(pool).await?.1.server, "sold").await
     });
 }
+
+/// Their sessions still have the labels from before their restart, which the map has since come to disown.
+#[test]
+fn boxes_that_have_restarted_keep_the_notes_that_expose_an_old_disk() {
+    play(async |pool, caller| {
+        let (old, others) = pool.network.boxes[..3].split_first().expect("there are three");
+        let image = image_of(old);
+        for model in others {
+            restart(pool, [model]);
+            pool.world.sleep(ms(1500)).await;
+            all_active(pool).await?;
+        }
+        put_all(pool, &caller).await?;
+        let formatted = |map: &Map| map.member(id(0)).map(|member| member.formatted);
+        let before = pool.map().and_then(|map| formatted(&map));
+        roll_back(pool, old, image);
+        old.boot(&pool.world);
+        await_map(pool, "the old disk is not formatted", |map| formatted(map) > before).await
+    });
+}
