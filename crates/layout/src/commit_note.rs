@@ -5,6 +5,9 @@
 //! check 18 | initials 9 | secured | 1 | generation 6 | view 6 | promise 7 | seq 13      it has promised a later view
 //! ```
 //!
+//! The check's top five bits then change places with bits 17 to 21, and are never all set. Regions may still hold notes of
+//! another layout, in which they are.
+//!
 //! It has only the low bits of a rank, and the check covers all of it. So it is read beside a rank that is near.
 
 use protocol::{Generation, Heard, Initials, Note, Notes, Rank, Replica, View};
@@ -14,6 +17,7 @@ use crate::geometry::{Bucket, Geometry};
 
 /// A [`LocationHint`](crate::LocationHint) has the top of a record's size class here, and no record is so large.
 const MARK: u64 = 0b111 << 22;
+const CHECK_LIMIT: u64 = 31 << 13;
 /// In place of a promise: the note names no state, and its view is the promise.
 const ONLY_PROMISE: u64 = 0;
 /// How many generations a note may be ahead of its reader's map.
@@ -40,7 +44,7 @@ impl CommitNote {
             | bits(view.number, 0, 6) << 20
             | promise.unwrap_or(0) << seq_bits
             | bits(seq, 0, seq_bits);
-        let word = check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields;
+        let word = exchange(check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields);
         CommitNote(word >> 22 << 25 | MARK | bits(word, 0, 22))
     }
 
@@ -53,7 +57,7 @@ impl CommitNote {
     /// What it says to a reader in `generation`. That is nothing if it is no note of this bucket, or is more than 55 views
     /// or a million writes ahead of `near`, or far behind that. With a promise, it may be 7,000 writes ahead.
     pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Note {
-        let word = self.0 >> 25 << 22 | bits(self.0, 0, 22);
+        let word = exchange(self.0 >> 25 << 22 | bits(self.0, 0, 22));
         let complete = |start, count, near: u64, behind| {
             let lowest = near.saturating_sub(behind);
             lowest.wrapping_add(bits((word >> start as u32).wrapping_sub(lowest), 0, count))
@@ -107,7 +111,12 @@ fn seq_bits(promise: Option<u64>) -> u32 {
 /// The rest of the seq is added, so that a note that has fallen behind in its view never passes for one that is ahead.
 fn check(geometry: &Geometry, bucket: Bucket, fields: u64, view: View, rest_of_seq: u64) -> u64 {
     let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, fields]);
-    bits(hash.wrapping_add(rest_of_seq), 0, 18)
+    (hash % CHECK_LIMIT + rest_of_seq) % CHECK_LIMIT
+}
+
+fn exchange(word: u64) -> u64 {
+    let difference = bits(word, 17, 5) ^ bits(word, 56, 5);
+    word ^ (difference << 17 | difference << 56)
 }
 
 /// How far `promised` is ahead of `view`: `generations 3 | views 4`. Views count from the first of a later generation.
@@ -204,6 +213,14 @@ mod tests {
         let extent = Extent { address: ((1 << 39) - 1) * 8, bytes: crate::head::RECORD_BYTES_MAX };
         let head = Head::Record { extent, external: true, expires: true }.to_word(&GEOMETRY, BUCKET);
         assert!(!CommitNote(LocationHint::to(head, rank(0, 0, !0)).0).is_marked());
+    }
+
+    #[test]
+    fn a_note_of_the_other_layout_is_no_note() {
+        for check in 0..1 << 24 {
+            let note = CommitNote(check << 40 | 0xff << 17 | 5);
+            assert_eq!(note.decode(&GEOMETRY, BUCKET, Generation(0), rank(0, 0, 5)), Note::default());
+        }
     }
 
     /// Pools of this format may have such words where their notes are.
