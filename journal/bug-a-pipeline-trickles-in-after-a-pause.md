@@ -4,7 +4,7 @@
 
 **Cause.** The client's close was seconds behind, and the gateway [waits a quarter of one](bug-a-close-waits-behind-a-full-socket.md).
 
-**Fix.** If after a pause the bytes break off amid a command, the client has sent more than has come, and its close may be behind that. All is then overdue until the gateway has caught up between two commands. A stream of fresh commands is whole, so it is served.
+**Fix.** If after a pause the bytes break off amid a command, the client has sent more than has come, and its close may be behind that. All is then overdue until the gateway has caught up between two commands. A slow stream of fresh commands is whole, so it is served. A fast one was refused for 3.5 s in an independent test.
 
 **Test.** `a_pipeline_that_still_trickles_in…`.
 

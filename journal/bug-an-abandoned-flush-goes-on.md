@@ -4,7 +4,7 @@
 
 **Cause.** redis-py gave up after 5 s and sent the flush again, twice. The first two went on, and kept the third out, whose refusal was all that the program saw.
 
-**Fix.** A walk ends at its next page once its client has closed, unless it closed within half a second of the command, as `nc` does.
+**Fix.** A walk ends at its next page once its client has closed, unless the close is there when the gateway first looks, as `nc`'s is. A first version judged by the walk's own start, and an independent test got a flush past it behind a `DBSIZE`.
 
 **Test.** `a_walk_ends_when_its_client_gives_up…`.
 

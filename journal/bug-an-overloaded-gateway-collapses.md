@@ -14,3 +14,7 @@
 **Tests.** `sim/src/gateway/overload.rs`.
 
 **Not covered.** Boxes that are the bottleneck, one hot home among many, and a few connections that are never idle.
+
+**A bug of the fix.** On a busy thread, 4,000 calls that waited for dead boxes held all places, and an independent test saw healthy gets go from 11 ms to 0.9 s. A turn now loses its place after twelve reviews (`turns_that_only_wait…`).
+
+**Cost.** [The figures](../BENCHMARKS.md#overload). The wait for a place comes before a call's deadline begins.
