@@ -70,11 +70,14 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         // A short request is followed at once, to see its client's close. A long one is read at the usual pace.
         let watches = !input.is_closed && input.unparsed_bytes() < RESERVE_BYTES / 4;
         if watches {
+            input.only_watches = true;
+            input.shrink();
             input.prepare_read();
         }
         if !self.make_room().await? {
             self.wait_for_news(watches).await?;
         }
+        self.intake.input.only_watches = false;
         self.read_clock().await?;
         self.admission.placed_at = self.now;
         if self.session.store.worker.has_resumed_after(self.admission.joined_at) {

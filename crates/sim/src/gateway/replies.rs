@@ -295,14 +295,18 @@ fn a_long_walk_behind_a_write_ends_in_time_though_the_pipeline_comes_in_two_piec
 
 #[test]
 fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_once() {
-    for (wait_ms, expected) in [(1000, "-UNAVAILABLE"), (0, ":1")] {
+    for (wait_ms, is_given_up) in [(1000, true), (0, false)] {
         play_with(with_large_index, async move |scene, mut client| {
             scene.delay_frames(ms(100));
             client.send("DBSIZE\r\nDBSIZE\r\n").await?;
             scene.pool.world.sleep(ms(wait_ms)).await;
             client.0.shutdown().await.unwrap();
             let replies = [client.reply().await.unwrap(), client.reply().await.unwrap()];
-            require(replies.iter().all(|reply| reply.starts_with(expected)), format!("{replies:?}"))
+            assert!(is_given_up || replies[0] == ":1", "{replies:?}");
+            require(
+                replies.iter().all(|reply| reply.contains("held up") == is_given_up),
+                format!("{replies:?}"),
+            )
         });
     }
 }
