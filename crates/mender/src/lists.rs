@@ -63,6 +63,12 @@ pub fn revise(map: &Map, box_id: BoxId, present: BoxSet, gone: impl Fn(BoxId) ->
     // something before a list grows by it.
     let newcomers = map.members_that(|it, member| !map.is_serving(it, BootId(member.boot))).minus(current);
     let (with_them, without) = (among(present), among(present.minus(newcomers)));
+    // While a box that is leaving still has replicas, keys outlast two others. A shorter list might not.
+    let holders = map.members_that(|it, member| member.draining && map.replicas_on(it).next().is_some());
+    let can_stay = !(holders & current).is_empty() && !current.minus(present).iter().any(&gone);
+    if with_them.len() < current.len() && can_stay {
+        return current;
+    }
     let only_grows = with_them.len() > current.len() && without.len() >= current.len();
     // It may never get a replica, so a list that needs it to outlast a rack does not wait.
     let outlasts =

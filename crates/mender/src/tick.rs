@@ -1,11 +1,12 @@
 //! The leader's part in the [witnesses](protocol::witness). Each second it checks every box again, fills the notes that
 //! are missing, and turns the page. It also begins new series, and changes lists.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use fabric::Flush;
 use futures::future::join_all;
-use layout::{BoxId, Map, Series};
+use layout::{BoxId, Map, MapVersion, Series};
 use protocol::witness::Pass;
 use protocol::{BoxSet, Replica, Verdict, Witnesses};
 use replica::board;
@@ -20,7 +21,18 @@ use crate::relocate::presence;
 use crate::session::{Session, Standing};
 use crate::setback::Setback;
 
+/// A box's next list, if its series and its list are still as they were.
+struct Revision {
+    box_id: BoxId,
+    before: (MapVersion, Witnesses),
+    next: Witnesses,
+}
+
+/// Those that wait for their turn share one map. Each map may wait for a slow box, and moves wait behind it.
+type Revisions = RefCell<Vec<Revision>>;
+
 pub async fn run(leader: &Leader<'_>) -> Setback {
+    let revisions = &Revisions::default();
     let mut jobs = Jobs::new();
     loop {
         let (map, now) = (leader.council.map(), leader.host().now());
@@ -38,7 +50,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
             let is_due = session.ticked.get().is_none_or(|(at, with)| now >= at + rest || with != company);
             if is_due && !jobs.has(box_id) {
                 session.ticked.set(Some((now, company)));
-                jobs.start(box_id, async move { tick(leader, box_id, &session).await });
+                jobs.start(box_id, async move { tick(leader, box_id, &session, revisions).await });
             }
         }
         jobs.run_until(leader.next_round()).await;
@@ -53,7 +65,7 @@ fn keepers(leader: &Leader) -> BoxSet {
 }
 
 /// Whatever fails is tried again at the next tick.
-async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<()> {
+async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session, revisions: &Revisions) -> Option<()> {
     let (council, map) = (&leader.council, leader.council.map());
     council.write_nameplate(box_id, session, &map).await.ok()?;
     let Some(member) = map.member(box_id) else {
@@ -84,10 +96,13 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session) -> Option<(
     } else {
         return Some(());
     };
+    revisions.borrow_mut().push(Revision { box_id, before: (member.series, witnesses), next });
     let change = |next_map: &mut Map| {
-        let unchanged =
-            next_map.member_mut(box_id).filter(|it| (it.series, it.witnesses) == (member.series, witnesses));
-        unchanged.map(|it| it.witnesses = next).is_some()
+        let revise = |Revision { box_id, before, next }| {
+            let unchanged = next_map.member_mut(box_id).filter(|it| (it.series, it.witnesses) == before);
+            unchanged.map(|it| it.witnesses = next)
+        };
+        revisions.take().into_iter().filter_map(revise).count() > 0
     };
     leader.publish(change).await.ok()
 }
