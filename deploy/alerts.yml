@@ -87,7 +87,7 @@ groups:
         annotations: {summary: "The slowest 1% of {{ $labels.kind }}s take more than 2 ms"}
 
       - alert: DamageFound
-        expr: sum(increase(ppool_repairs_total[1h])) > 0 or sum(increase(ppool_server_damage_found_total[1h])) > 0
+        expr: sum(increase(ppool_repairs_total[1h])) > 0 or sum(increase(ppool_unrepaired_damage_total[1h])) > 0 or sum(increase(ppool_server_damage_found_total[1h])) > 0
         labels: {severity: ticket}
         annotations: {summary: "A box returned bytes that fail their checksum"}
 

@@ -79,6 +79,7 @@ impl Default for Config {
 pub(crate) struct Counts {
     pub ranges_finished: AtomicU64,
     pub repaired: AtomicU64,
+    pub unrepaired: AtomicU64,
     pub expired: AtomicU64,
     pub scrub_passes: AtomicU64,
 }
@@ -93,6 +94,7 @@ impl Counts {
         Report {
             ranges_finished: read(&self.ranges_finished),
             repaired: read(&self.repaired),
+            unrepaired: read(&self.unrepaired),
             expired: read(&self.expired),
             scrub_passes: read(&self.scrub_passes),
             ..report
@@ -110,6 +112,8 @@ pub struct Report {
     /// Ranges that its workers have finished, as a leader or a standby.
     pub ranges_finished: u64,
     pub repaired: u64,
+    /// Visits that found a bucket damaged, and had to leave it so.
+    pub unrepaired: u64,
     pub expired: u64,
     /// Passes that have read every value.
     pub scrub_passes: u64,

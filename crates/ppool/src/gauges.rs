@@ -144,6 +144,7 @@ fn of_mender(report: &mender::Report, buckets_behind: Option<u64>) -> Vec<Family
         one("mender_term", Gauge, "The term that it last led in", report.term),
         one("replicas_joined", Counter, "Replicas caught up, rebuilt or moved", report.replicas_joined),
         one("repairs", Counter, "Damaged buckets repaired", report.repaired),
+        one("unrepaired_damage", Counter, "Visits that left a bucket damaged", report.unrepaired),
         one("expired_keys", Counter, "Keys that the mender expired", report.expired),
         one("scrub_passes", Counter, "Walks of the whole pool", report.scrub_passes),
         Family {

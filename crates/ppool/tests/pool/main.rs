@@ -32,6 +32,7 @@ mod remnants;
 mod reopening;
 mod restore;
 mod salvage;
+mod scrub;
 mod secrets;
 mod space;
 mod up;
