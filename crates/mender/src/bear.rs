@@ -2,18 +2,19 @@
 //!
 //! A worker takes the next children by a CAS on the partition's [word](SplitWord). That is only a hint: the leader
 //! waits while the word moves, then reads every child's slots, and splits whatever is still unborn.
+//! Under the operator's cap the leader splits alone, for no worker knows how many others there are.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Map, PartitionId, SplitWord, Tier, WorkBoard};
+use layout::{Bucket, Map, PartitionId, SLOT_BYTES, SplitWord, Tier, WorkBoard};
 use protocol::Taken;
 use replica::{Error, Lease, Node, Retry, Step};
 
 use crate::config::Config;
-use crate::window::steps_in_flight;
+use crate::window::{Window, Work, is_capped, steps_in_flight};
 
 /// Only about one CAS on a word wins in each round trip. So a worker takes what it can split at once, and twice as many
 /// after each CAS that it has lost, up to this many.
@@ -21,6 +22,8 @@ const CHILDREN_PER_TAKE_MAX: u32 = 8192;
 const CHILDREN_PER_SURVEY: u32 = 1024;
 /// So many takes, or surveys, are under way at once.
 const LANES: usize = 2;
+/// What a split has copied is known only afterwards. So under the cap a lane runs only a few at once.
+const CAPPED_IN_FLIGHT: usize = 4;
 
 /// One partition's doubling.
 pub struct Brood<'a> {
@@ -63,7 +66,7 @@ impl<'a> Brood<'a> {
 
     /// How many splits each lane runs at once.
     fn in_flight(&self) -> usize {
-        steps_in_flight(self.node) / LANES
+        if is_capped(self.node) { CAPPED_IN_FLIGHT } else { steps_in_flight(self.node) / LANES }
     }
 
     fn children(&self) -> Range<u32> {
@@ -88,17 +91,19 @@ impl<'a> Brood<'a> {
     /// Splits until every child has been taken.
     async fn help(&self) -> Option<()> {
         let (lease, address) = self.word_place()?;
+        let window = Window::new(self.node);
         let mut word = 0;
         let mut count = self.in_flight() as u32;
         loop {
-            let first = Some(self.first_free(word)).filter(|it| self.children().contains(it))?;
+            let first = Some(self.first_free(word))
+                .filter(|it| self.children().contains(it) && !is_capped(self.node))?;
             let next = self.children().end.min(first + count);
             let taken = SplitWord { partition: self.partition, next }.to_word();
             let cas = lease.link.cas(address, word, taken, Flush::No).word();
             let found = self.node.context.host.timeout(self.config.patience, cas).await?.ok()?;
             if found == word {
                 (word, count) = (taken, self.in_flight() as u32);
-                self.split(first..next).await.ok()?;
+                self.split(&window, first..next).await.ok()?;
             } else {
                 (word, count) = (found, (count * 2).min(CHILDREN_PER_TAKE_MAX));
             }
@@ -124,20 +129,27 @@ impl<'a> Brood<'a> {
     }
 
     /// Ends well only if every child is born.
-    pub async fn finish(&self) -> Result<(), Error> {
+    pub async fn finish(&self, window: &Window) -> Result<(), Error> {
         let finish_run = async |run: Range<u32>| {
             let first = Bucket { partition: self.partition, index: run.start };
             let survey = async |step: &Step| Ok(maybe_unborn(step, run.len() as u32).await);
-            self.split(Retry::mending(self.node, first, self.config.timeout).run(survey).await?).await
+            self.split(window, Retry::mending(self.node, first, self.config.timeout).run(survey).await?).await
         };
         let runs = self.node.geometry.runs(self.children(), CHILDREN_PER_SURVEY);
         stream::iter(runs).map(finish_run).buffer_unordered(LANES).try_collect().await
     }
 
-    async fn split(&self, children: impl IntoIterator<Item = u32>) -> Result<(), Error> {
-        let split = |index| {
+    async fn split(&self, window: &Window, children: impl IntoIterator<Item = u32>) -> Result<(), Error> {
+        let split = async |index| {
             let deadline = self.node.context.host.now() + self.config.timeout;
-            Retry::split(self.node, Bucket { partition: self.partition, index }, deadline, Tier::Put)
+            let child = Bucket { partition: self.partition, index };
+            let moved_bytes = Retry::split(self.node, child, deadline, Tier::Put).await?;
+            if is_capped(self.node) {
+                window.share.set(Work::Doubling.share(&self.node.map()));
+                // The parent is written anew too, and keeps about as much.
+                window.pay(2 * (moved_bytes + 3 * SLOT_BYTES as u64)).await;
+            }
+            Ok(())
         };
         stream::iter(children).map(split).buffer_unordered(self.in_flight()).try_collect().await
     }

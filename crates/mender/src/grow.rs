@@ -16,6 +16,7 @@ use crate::bear::{self, Brood};
 use crate::leader::Leader;
 use crate::setback::Setback;
 use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
+use crate::window::Window;
 
 /// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
 const CHILDREN_AT_ONCE: u32 = 256 << 10;
@@ -226,8 +227,9 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
             break;
         }
     }
+    let window = Window::new(&leader.node);
     for broods in broods.chunks(PARTITIONS_AT_ONCE) {
-        outcomes.extend(join_all(broods.iter().map(Brood::finish)).await);
+        outcomes.extend(join_all(broods.iter().map(|brood| brood.finish(&window))).await);
     }
     let finished: Vec<_> =
         splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();

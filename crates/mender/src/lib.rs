@@ -127,12 +127,13 @@ impl Mender {
     /// Runs for ever.
     pub async fn run(&self) {
         // A leader gets the map from its election.
+        let leads = || self.catalog.leads();
         let find_pool = self.worker.find_pool(|| !self.catalog.leads());
         let report = admin::report_failures(&*self.host, &*self.catalog, &self.worker.crew.addresses);
         let parts = [
             self.campaign().boxed_local(),
             find_pool.boxed_local(),
-            self.worker.work(true).boxed_local(),
+            self.worker.work(true, &leads).boxed_local(),
             report.boxed_local(),
         ];
         FuturesUnordered::from_iter(parts).next().await;
@@ -216,7 +217,12 @@ impl Mender {
         let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
-        let kit = kit::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
+        let kit = kit::Kit {
+            node: &leader.node,
+            config: &self.config,
+            counts: &self.worker.crew.counts,
+            leads: &|| true,
+        };
         let duties = [
             leader.keep_majority().boxed_local(),
             leader.keep_labels().boxed_local(),

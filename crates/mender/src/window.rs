@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use fabric::Time;
 use futures::lock::Mutex;
+use layout::Map;
 use replica::Node;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::tasks::has_laggards;
 
 /// The window is what this rate would keep in flight for a round trip, within limits.
 const WINDOW_BYTES_PER_US: u64 = 2048;
@@ -20,6 +23,32 @@ const BURST: Duration = Duration::from_millis(20);
 /// How many steps a worker keeps in flight for one job, so that it has work to do while it waits for a round trip.
 pub fn steps_in_flight(node: &Node) -> usize {
     (node.context.round_trip.get().as_micros() as usize / 2).clamp(256, 4096)
+}
+
+/// The kinds of work that share the operator's cap, the most urgent first.
+#[derive(Clone, Copy)]
+pub enum Work {
+    CatchUp,
+    Doubling,
+    Patrols,
+}
+
+impl Work {
+    /// Its part of the cap. Each kind leaves a little to those after it, for it may be waiting for them.
+    pub fn share(self, map: &Map) -> f64 {
+        const LEFT: f64 = 1.0 / 16.0;
+        let left_by = |is_busy| if is_busy { LEFT } else { 1.0 };
+        let is_splitting = || map.partitions.iter().any(|it| it.growth.is_splitting());
+        match self {
+            Work::CatchUp => 1.0 - LEFT,
+            Work::Doubling => left_by(has_laggards(map)) * (1.0 - LEFT),
+            Work::Patrols => left_by(has_laggards(map)) * left_by(is_splitting()),
+        }
+    }
+}
+
+pub fn is_capped(node: &Node) -> bool {
+    node.map().mending.bytes_per_s.is_some()
 }
 
 pub struct Window {
@@ -54,7 +83,7 @@ impl Window {
 
     /// Waits until the cap allows for `bytes` more. Callers take turns, so a new cap holds at once.
     pub async fn pay(&self, bytes: u64) {
-        if self.node.map().mending.bytes_per_s.is_none() {
+        if !is_capped(&self.node) {
             return;
         }
         let mut paid_until = self.paid_until.lock().await;

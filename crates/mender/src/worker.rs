@@ -23,7 +23,7 @@ use crate::jobs::Jobs;
 use crate::kit::Kit;
 use crate::patrol;
 use crate::tasks::{self, Task};
-use crate::window::Window;
+use crate::window::{Window, Work};
 
 /// Enough to keep the window full, and few enough to leave tasks for the other workers.
 const TASKS_AT_ONCE_MAX: usize = 8;
@@ -47,7 +47,7 @@ impl Crew {
     /// Makes this thread one more worker, for ever.
     pub async fn work(self, host: Rc<dyn Host>) {
         let worker = Worker::new(host, self);
-        futures::join!(worker.find_pool(|| true), worker.work(false));
+        futures::join!(worker.find_pool(|| true), worker.work(false, &|| false));
     }
 }
 
@@ -118,12 +118,12 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn work(&self, is_first: bool) {
+    pub(crate) async fn work(&self, is_first: bool, leads: &dyn Fn() -> bool) {
         loop {
             let node = self.node.borrow().clone();
             match node {
                 Some(node) => {
-                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts };
+                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts, leads };
                     let jobs = [
                         self.work_with(&node).boxed_local(),
                         patrol::run(kit, is_first).boxed_local(),
@@ -159,7 +159,7 @@ impl Worker {
                 }
             }
             let own = running.count().max(1);
-            window.share.set(own as f64 / outlook.claimed.max(own) as f64);
+            window.share.set(Work::CatchUp.share(&node.map()) * own as f64 / outlook.claimed.max(own) as f64);
             if running.count() == 0 && !tasks::has_laggards(&node.map()) {
                 self.host.timeout(self.config.patience, node.next_map()).await;
             } else {

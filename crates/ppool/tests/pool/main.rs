@@ -25,6 +25,7 @@ mod membership;
 mod open_bugs;
 mod operator;
 mod outages;
+mod pace;
 mod rdma;
 mod recovery;
 mod redis_cli;
