@@ -31,7 +31,7 @@ pub enum Error {
     ///
     /// Repeat it only if applying it twice is harmless, as with a put [at a version](crate::Condition::At).
     /// Otherwise write a mark of your own with the change, and have the retry look for it.
-    #[error("the write may or may not have been applied; read the key before repeating it")]
+    #[error("the write may or may not have been applied; repeat it only if twice does no harm")]
     Unknown,
     /// Too many copies of the key are damaged to give an answer that is certainly right. The pool repairs what it
     /// can by itself. If the error lasts, an operator must run `ppool check`.

@@ -407,7 +407,36 @@ fn no_call_is_refused_in_a_long_line_of_transfers() {
     play_snapshots_and_transfers(48, false);
 }
 
+#[test]
+fn few_calls_are_refused_in_a_long_line_of_transfers() {
+    play_long_line(8, |calls| {
+        let refused = calls.iter().filter(|call| call.is_refused).count();
+        require(refused * 100 <= calls.len(), &format!("{refused} of {} calls were refused", calls.len()))
+    });
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct CallInLine {
+    wait: Duration,
+    only_reads: bool,
+    is_refused: bool,
+}
+
 fn play_snapshots_and_transfers(seeds: u64, may_refuse_transfers: bool) {
+    play_long_line(seeds, move |calls| {
+        let is_right = |call: &CallInLine| !call.is_refused || (may_refuse_transfers && !call.only_reads);
+        require(calls.iter().all(is_right), "a call ended as Err(Unavailable)")?;
+        let [snapshots, transfers] = [true, false].map(|only_reads| {
+            let calls = Vec::from_iter(calls.iter().filter(|call| call.only_reads == only_reads));
+            calls[calls.len() * 99 / 100].wait
+        });
+        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
+        require(snapshots < transfers * 5 / 4 || !may_refuse_transfers, &tally)
+    });
+}
+
+/// `judge` gets all calls, the quickest first.
+fn play_long_line(seeds: u64, judge: impl Fn(&[CallInLine]) -> Result<(), String> + Copy + 'static) {
     const ACCOUNTS: [&str; 4] = ["ann", "bob", "cy", "di"];
     play_with_servers_on_seeds(seeds, 3, ms(2), async move |pool, nodes| {
         let (world, end) = (&pool.world, pool.world.now() + ms(20_000));
@@ -425,27 +454,21 @@ fn play_snapshots_and_transfers(seeds: u64, may_refuse_transfers: bool) {
                 } else {
                     server.update([from, to], transfer).await
                 };
-                let is_excused = may_refuse_transfers && !only_reads && outcome == Err(Error::Unavailable);
-                require(outcome.is_ok() || is_excused, &format!("a call ended as {outcome:?}"))?;
-                waits.push((world.now() - began, only_reads));
+                let is_refused = outcome == Err(Error::Unavailable);
+                require(outcome.is_ok() || is_refused, &format!("a call ended as {outcome:?}"))?;
+                waits.push(CallInLine { wait: world.now() - began, only_reads, is_refused });
             }
             Ok::<_, String>(waits)
         };
         let callers = nodes.iter().flat_map(|node| (0..8).map(|_| caller(server_of(node))));
         let mut waits = try_join_all(callers).await?.concat();
         waits.sort();
-        let [snapshots, transfers] = [true, false].map(|only_reads| {
-            let waits = Vec::from_iter(waits.iter().filter(|wait| wait.1 == only_reads));
-            waits[waits.len() * 99 / 100].0
-        });
-        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
-        require(snapshots < transfers * 5 / 4 || !may_refuse_transfers, &tally)
+        judge(&waits)
     });
 }
 
-/// docs/known-issues.md. Each increment is polled once, and another server's transactions keep its key busy.
+/// Each increment is polled once, and another server's transactions keep its key busy.
 #[test]
-#[should_panic(expected = "dropped writes were called off")]
 fn a_write_whose_future_is_dropped_outlasts_a_transaction() {
     play_with_servers(2, ms(2), async |pool, nodes| {
         let (world, end) = (&pool.world, pool.world.now() + ms(2000));
@@ -472,6 +495,19 @@ fn a_write_whose_future_is_dropped_outlasts_a_transaction() {
         let count = number_in(hasty.get("ann").await.map_err(|error| error.to_string())?);
         require(count > 0, "no dropped write has begun")?;
         require(count == 20, &format!("{} dropped writes were called off", 20 - count))
+    });
+}
+
+#[test]
+fn a_server_that_closes_first_ends_the_transactions_whose_futures_were_dropped() {
+    play_with_servers(2, ms(2), async |_, nodes| {
+        let (hasty, reader) = (server_of(&nodes[0]), server_of(&nodes[1]));
+        let put_both = |update: &mut client::Update| ["ann", "bob"].map(|key| update.put(key, "1"));
+        assert!(futures::FutureExt::now_or_never(hasty.update(["ann", "bob"], put_both)).is_none());
+        hasty.close().await;
+        let sum = |update: &mut client::Update| number_in(update.get("ann")) + number_in(update.get("bob"));
+        let sum = reader.update(["ann", "bob"], sum).await;
+        require(sum == Ok(2), &format!("the keys add up to {sum:?}"))
     });
 }
 

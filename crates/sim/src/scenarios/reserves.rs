@@ -1,6 +1,7 @@
 //! Each reserve is there for those whom it is meant for, and is spent on nobody else.
 
-use client::Expiry;
+use client::internal::Reading;
+use client::{Error, Expiry};
 
 use super::*;
 use crate::anatomy::MapFacts;
@@ -33,6 +34,25 @@ fn a_get_can_delete_an_expired_key_when_deletes_have_no_room() {
         pool.world.sleep(ms(1000)).await;
         let outcome = caller.server.get("{cart}lapses").await;
         require(outcome == Ok(None), &format!("the get ends as {outcome:?}"))
+    });
+}
+
+/// `Full` would tell a caller that stores nothing to delete keys, and not to try again.
+#[test]
+fn a_snapshot_that_cannot_delete_an_expired_key_is_not_told_that_the_pool_is_full() {
+    play_on_seeds(2, roomy, async |pool, caller| {
+        assert_eq!(caller.server.put("{cart}stays", "x").await, Ok(()));
+        assert_eq!(caller.server.put_expiring("{cart}lapses", "x", Expiry::After(ms(1000))).await, Ok(()));
+        stop_workers(pool).await;
+        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |_| false));
+        pool.world.sleep(ms(1000)).await;
+        for other in ["{cart}stays", "seat"] {
+            let keys = vec!["{cart}lapses".into(), other.into()];
+            let reading = || Reading { values: true, may_write: false, may_keep: Box::new(|_| true) };
+            let outcome = caller.server.update_reading(keys, reading, |it| it.get("{cart}lapses")).await;
+            require(outcome == Err(Error::Unavailable), &format!("with {other}, it ends as {outcome:?}"))?;
+        }
+        Ok(())
     });
 }
 
