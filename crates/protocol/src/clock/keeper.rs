@@ -36,6 +36,8 @@ pub struct Timekeeper {
     outvoted_ms: Option<i64>,
     /// This node's wall clock at its last check.
     counted_ms: Option<i64>,
+    /// How many checks in a row could not be counted, and found most clocks for the kept time.
+    opposed_checks: usize,
     /// Those who last backed the kept time. Silence is no evidence, so they go on voting for it.
     backers: Vec<Voter>,
     /// Other times by which the pool's deadlines may have been set.
@@ -80,6 +82,7 @@ impl Timekeeper {
             slewed_at_ms: 0,
             outvoted_ms: None,
             counted_ms: None,
+            opposed_checks: 0,
             backers: Vec::new(),
             doubts: None,
             rivals: None,
@@ -166,12 +169,15 @@ impl Timekeeper {
         }
     }
 
-    /// Whether the wall clock has stepped forward since the last check, and two other machines are there to outvote it at the next.
+    /// Whether the wall clock has stepped forward since the last check, and others are there to outvote it at the next.
     fn awaits_verdict(&self, own: Own) -> bool {
         let mut strangers = self.backers.iter().map(|id| id.machine).filter(|&it| it != self.id.machine);
+        let has_judges = strangers.next().is_some_and(|first| strangers.any(|other| other != first));
+        // Those that share this clock may have left the first check's readings before the step.
+        let is_opposed = self.opposed_checks > 1;
         self.doubts_wall(own)
             && self.counted_ms.is_some_and(|counted_ms| own.wall_ms > counted_ms + self.tolerance_ms)
-            && strangers.next().is_some_and(|first| strangers.any(|other| other != first))
+            && (has_judges || is_opposed)
     }
 
     /// Whether the next few checks may end a doubt, so that a call had better wait for them.
@@ -238,10 +244,22 @@ impl Timekeeper {
         }
     }
 
+    fn walls(&self, others: &Votes, own: Own) -> Walls {
+        others.iter().map(|(&id, vote)| (id, vote.wall_ms)).chain([(self.id, own.wall_ms)]).collect()
+    }
+
+    /// A check whose votes cannot be counted, for they may be from before a pause. A clock that keeps stepping has no others.
+    pub fn note_uncounted(&mut self, others: &Votes, own: Own) {
+        let walls = self.walls(others, own);
+        let is_backed =
+            |kept_ms| self.majority(&walls, kept_ms).is_some_and(|side| self.is_for(&side, kept_ms));
+        self.opposed_checks = if self.kept_ms.is_some_and(is_backed) { self.opposed_checks + 1 } else { 0 };
+    }
+
     /// One check. `others` are the votes of the other processes.
     pub fn count(&mut self, others: &Votes, own: Own) {
-        let mut walls: Walls = others.iter().map(|(&id, vote)| (id, vote.wall_ms)).collect();
-        walls.insert(self.id, own.wall_ms);
+        let walls = self.walls(others, own);
+        self.opposed_checks = 0;
         self.has_heard_strangers |= machines(&walls) > 1;
         self.lonely_checks = self.lonely_checks.saturating_add(others.is_empty().into());
         let kept = Span::of(others.values().filter_map(|vote| vote.kept_ms));

@@ -99,3 +99,40 @@ fn a_hold_that_cannot_wait_for_the_majority_does_not_go_by_the_step() {
         )
     });
 }
+
+/// Returns how many of a server's holds were refused while its clock kept stepping.
+async fn hold_amid_endless_steps(pool: &Rc<Pool>) -> Result<usize, String> {
+    let stepped = [start(pool, Role::Server, 1, 0)];
+    let server = connected(pool, &stepped[0]).await?;
+    pool.world.sleep(ms(1000)).await;
+    let is_over = Cell::new(false);
+    let steps = async {
+        for hours in (1..).take_while(|_| !is_over.get()) {
+            set_clocks(&stepped, hours * HOUR_MS);
+            pool.world.sleep(ms(3)).await;
+        }
+    };
+    let holds = async {
+        let mut refused = 0;
+        for _ in 0..10 {
+            refused += usize::from(put_expiring(&server, "seat").await.is_err());
+            pool.world.sleep(ms(50)).await;
+        }
+        is_over.set(true);
+        refused
+    };
+    Ok(futures::join!(steps, holds).1)
+}
+
+/// Clones of a running virtual machine share its boot id, but not its clock.
+#[test]
+fn no_hold_goes_by_a_clock_that_keeps_stepping_against_the_others_of_its_machine() {
+    let adjust = |recipe: &mut Recipe| {
+        roomy(recipe);
+        recipe.machine = Some(1);
+    };
+    play_on(adjust, async |pool, _| {
+        let refused = hold_amid_endless_steps(pool).await?;
+        require(refused == 10, &format!("{} holds go by the wrong clock", 10 - refused))
+    });
+}
