@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Condition, Error, Expiry, Server, Stats};
+use futures::TryFutureExt;
 use futures::future::join_all;
 use layout::Geometry;
 
@@ -176,10 +177,11 @@ impl Crowd {
         let new_process = |_| Process::new("operator", Clock::TRUE);
         let mut processes = Vec::from_iter((0..self.servers + self.loners.len()).map(new_process));
         let connect = async |process| {
-            let server =
-                Server::connect(pool.network.host(process), &pool.addresses(), pool.recipe.client.clone())
-                    .await;
-            server.map_err(|error| error.to_string())
+            let addresses = pool.addresses();
+            let attempt =
+                || Server::connect(pool.network.host(process), &addresses, pool.recipe.client.clone());
+            // The simulated network gives a greeting less time than the slowest round trips here take.
+            attempt().or_else(|_| attempt()).or_else(|_| attempt()).await.map_err(|error| error.to_string())
         };
         let servers = futures::future::try_join_all(processes.iter().map(connect)).await?;
         world.sleep(ms(50)).await;

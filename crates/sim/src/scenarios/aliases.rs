@@ -54,7 +54,19 @@ fn take_the_largest_deletes(box_bytes: u64) {
 #[test]
 #[should_panic(expected = "the largest delete has run out of time")]
 fn the_largest_delete_fits_the_default_timeout_on_a_slow_link() {
-    play_on_seeds(1, boxes_of(SMALL_BOX_BYTES), async |_, caller| {
+    delete_most_tags(boxes_of(SMALL_BOX_BYTES));
+}
+
+#[test]
+fn the_largest_delete_takes_under_six_seconds_on_a_slow_link() {
+    delete_most_tags(|recipe| {
+        boxes_of(SMALL_BOX_BYTES)(recipe);
+        recipe.client.timeout = ms(6000);
+    });
+}
+
+fn delete_most_tags(adjust: impl Fn(&mut Recipe)) {
+    play_on_seeds(1, adjust, async |_, caller| {
         let most_tags = Vec::from_iter((0..4096).map(|index| format!("{index:0>250}")));
         assert_eq!(caller.server.put(most_tags[0].clone(), "x").await, Ok(()));
         let outcome = delete_together(&caller, most_tags).await;

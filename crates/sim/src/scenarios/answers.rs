@@ -356,14 +356,14 @@ fn large_transactions_of_six_servers_waste_few_calls() {
 }
 
 /// Each key has a server that runs one slow update on it after another. A key is open only for a moment between two.
-fn snapshots_beside_slow_updates(nap: Duration) {
+fn snapshots_beside_slow_updates(nap: Duration, refusals_max: usize) {
     const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
     let adjust = |recipe: &mut Recipe| {
         be_patient(recipe);
         recipe.client.timeout = ms(2000);
     };
     play_on_seeds(3, adjust, async move |pool, Caller { server: reader, .. }| {
-        let end = pool.world.now() + ms(15_000);
+        let (end, refused) = (pool.world.now() + ms(15_000), Cell::new(0));
         let keep_adding = async |number: usize| {
             let (_node, Caller { server, .. }) = another_server(pool).await?;
             pool.world.sleep(ms(number * 70)).await;
@@ -373,6 +373,10 @@ fn snapshots_beside_slow_updates(nap: Duration) {
                 while let (Ok(None), waited) = (outcome, pool.world.now() - began) {
                     let server = server.with_timeout(ms(2000).saturating_sub(waited));
                     outcome = add_slowly_to(NAMES[number], server, nap, waited).await;
+                }
+                if outcome == Err(Error::Unavailable) && refused.get() < refusals_max {
+                    refused.update(|count| count + 1);
+                    continue;
                 }
                 outcome.map_err(|error| format!("a slow update ends as {error:?}"))?;
             }
@@ -393,19 +397,24 @@ fn snapshots_beside_slow_updates(nap: Duration) {
 
 #[test]
 fn a_snapshot_is_not_starved_by_slow_updates() {
-    snapshots_beside_slow_updates(ms(300));
+    snapshots_beside_slow_updates(ms(300), 0);
 }
 
 #[test]
 fn a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served() {
-    snapshots_beside_slow_updates(ms(700));
+    snapshots_beside_slow_updates(ms(700), 0);
 }
 
 /// An open bug. An update that a snapshot aborts late has no time left to run again.
 #[test]
 #[should_panic(expected = "a slow update ends as Unavailable")]
 fn a_snapshot_and_updates_that_take_over_half_of_the_timeout_are_all_served() {
-    snapshots_beside_slow_updates(ms(1200));
+    snapshots_beside_slow_updates(ms(1200), 0);
+}
+
+#[test]
+fn all_snapshots_and_some_updates_that_take_over_half_of_the_timeout_are_served() {
+    snapshots_beside_slow_updates(ms(1200), 24);
 }
 
 /// Runs `script` with six servers that can each make transactions on a hundred tags.
@@ -437,7 +446,16 @@ async fn set_half_of(count: usize, pool: &Pool, server: &Server) -> Result<(), E
 #[test]
 #[should_panic(expected = "large transactions were refused")]
 fn large_transactions_that_fit_the_timeout_in_a_row_are_served_together() {
-    play_with_large_transactions(4, async |pool, nodes, servers| {
+    twelve_large_transactions_come_together(0);
+}
+
+#[test]
+fn some_large_transactions_that_come_together_are_served() {
+    twelve_large_transactions_come_together(9);
+}
+
+fn twelve_large_transactions_come_together(refusals_max: usize) {
+    play_with_large_transactions(4, async move |pool, nodes, servers| {
         let (world, is_over) = (&pool.world, Cell::new(false));
         let toil = async {
             let mut paid = 0;
@@ -461,7 +479,7 @@ fn large_transactions_that_fit_the_timeout_in_a_row_are_served_together() {
             outcomes.iter().filter(|&&outcome| outcome == Err(Error::Unavailable)).count()
         };
         let ((), refused) = futures::join!(toil, race);
-        require(refused == 0, &format!("{refused} large transactions were refused"))
+        require(refused <= refusals_max, &format!("{refused} large transactions were refused"))
     });
 }
 
@@ -469,7 +487,16 @@ fn large_transactions_that_fit_the_timeout_in_a_row_are_served_together() {
 #[test]
 #[should_panic(expected = "puts were refused")]
 fn a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates() {
-    play_with_large_transactions(4, async |pool, _, servers| {
+    two_hundred_hasty_puts_meet_rivals(0);
+}
+
+#[test]
+fn most_puts_with_a_short_timeout_are_served_beside_those() {
+    two_hundred_hasty_puts_meet_rivals(30);
+}
+
+fn two_hundred_hasty_puts_meet_rivals(refusals_max: usize) {
+    play_with_large_transactions(4, async move |pool, _, servers| {
         let (world, is_over) = (&pool.world, Cell::new(false));
         let keep_setting = async |server: &Server| {
             while !is_over.get() {
@@ -488,7 +515,7 @@ fn a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updat
                 refused += usize::from(server.put(format!("k{}", world.dice.below(4)), "1").await.is_err());
             }
             is_over.set(true);
-            require(refused == 0, &format!("{refused} puts were refused"))
+            require(refused <= refusals_max, &format!("{refused} puts were refused"))
         };
         let setters = futures::future::join_all(servers[..3].iter().map(keep_setting));
         let adders = futures::future::join_all(servers[3..].iter().zip(["k0", "k1"]).map(keep_adding));
