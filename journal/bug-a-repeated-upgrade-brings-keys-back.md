@@ -11,7 +11,7 @@
 **The first fix brought a loss of its own,** which an independent test of it found. A run was paused while it deleted, another ended, and applications wrote. The first woke: of 1,000 writes it deleted 490, and gave 500 their old values. (Before the fix it did only the second.)
 Now a lock keeps a second run on the same machine out. Against one on another machine, the mark names its run: a run deletes only versions that it saw while the mark was its own, copies a key only if it is absent, and looks at the mark every 100 ms.
 
-**What stays.** A run that is overtaken from another machine can bring back the keys that it had in flight, up to 64 for each thread, if applications have deleted them since. Only a transaction with the mark for each write would close that, at a few hundred keys a second.
+That still let [its copies in flight land](bug-an-overtaken-upgrade-still-writes.md).
 
 **Rejected.** The old map's ballot in the mark: it saves only the deletes, and is one more thing to be right.
 

@@ -3,6 +3,7 @@
 //! Each pass takes one partition after another, on several threads. The first only reads, so a pool that cannot be read whole
 //! is refused before anything is written.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -17,7 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use replica::ClockConfig;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::backup::{self, Entry, Present};
+use crate::backup::{self, Entry, Manner, Stored};
+use crate::leases::Leases;
 use crate::options::{as_server, patiently, progress};
 use crate::upgrade_mark::Mark;
 
@@ -82,18 +84,11 @@ impl Transfer {
 
     /// Returns how many keys were past their deadlines. It does not look for keys that only the new pool has.
     pub fn copy_and_compare(&self, pool: &PoolFile, mark: Option<&Mark>) -> Result<u64> {
-        let copy = async |server: &Server, entry: &Entry| {
-            server.ask_for_index_only_when_refused();
-            if !server.has_passed(entry.expires_at_ms) {
-                if let Some(mark) = mark {
-                    mark.require_recently_own(server).await?;
-                }
-                // If this run has been overtaken, a key that is there may be an application's.
-                backup::store(server, entry, Present::Keep).await?;
-            }
-            Ok(())
+        let copy_all = |pass: &Pass| {
+            let leases = Cell::new(None);
+            pass.serve(pool, &async |server: &Server, entry: &Entry| copy(server, entry, mark, &leases).await)
         };
-        self.keeping_room(pool, || self.pass("copying", Some(self.keys), |pass| pass.serve(pool, &copy)))?;
+        self.keeping_room(pool, || self.pass("copying", Some(self.keys), copy_all))?;
 
         let expired = AtomicU64::new(0);
         let tolerance_ms = ClockConfig::default().tolerance.as_millis() as u64;
@@ -175,6 +170,27 @@ impl Transfer {
             "upgraded {keys} keys from region format {from} to {to}, and compared them; {expired} had expired"
         )
     }
+}
+
+/// `leases` are the last with which this server has found the `mark` its own.
+async fn copy(
+    server: &Server,
+    entry: &Entry,
+    mark: Option<&Mark>,
+    leases: &Cell<Option<Leases>>,
+) -> Result<()> {
+    server.ask_for_index_only_when_refused();
+    while !server.has_passed(entry.expires_at_ms) {
+        if let Some(mark) = mark.filter(|_| leases.get() != Some(Leases::of(server))) {
+            leases.set(Some(mark.leases(server).await?));
+        }
+        if backup::store(server, entry, Manner::Add { under: leases.get() }).await?
+            != Stored::NotUnderThoseLeases
+        {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn level_for(server: &Server, buckets: u64) -> u8 {

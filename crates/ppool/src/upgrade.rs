@@ -10,6 +10,7 @@ use futures::future::{ready, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
 use crate::backup;
+use crate::leases::Leases;
 use crate::options::{PoolPath, patiently};
 use crate::say::say;
 use crate::transfer::{Options, Transfer, former_header};
@@ -65,25 +66,35 @@ fn into_running_pool(args: &Args) -> Result<String> {
     let transfer = Transfer::survey(&args.regions, &pool, &args.options).context("nothing was changed")?;
     let mark = args.pool.with_server(async |server| {
         let mark = Mark::lock(&server, transfer.old.id())?;
-        if patiently(|| server.get(&mark.key)).await?.is_some() {
-            let take_over = async {
-                ensure!(mark.take(&server, Condition::Present).await?, IN_USE);
-                empty(&server, &mark).await.context(STOPPED)
-            };
-            backup::keeping_room(&server, transfer.old_level(&server), take_over).await?;
-            return Ok(mark);
-        }
-        ensure!(is_empty(&server, &mark).await? && mark.take(&server, Condition::Absent).await?, IN_USE);
-        // A whole run may have passed between those two.
-        if !is_empty(&server, &mark).await? {
-            mark.remove(&server).await?;
-            bail!(IN_USE);
-        }
+        while !begin(&server, &mark, &transfer).await? {}
         Ok(mark)
     })?;
     let expired = transfer.copy_and_compare(&pool, Some(&mark)).context(STOPPED)?;
     args.pool.with_server(async |server| mark.remove(&server).await).context(STOPPED)?;
     Ok(transfer.summary(expired))
+}
+
+/// Takes the mark, and sees to it that the pool has no other key. Returns false if it must look again.
+async fn begin(server: &Server, mark: &Mark, transfer: &Transfer) -> Result<bool> {
+    let leases = Leases::of(server);
+    if patiently(|| server.get(&mark.key)).await?.is_some() {
+        let take_over = async {
+            let is_own = mark.take(server, Condition::Present, leases).await?;
+            if is_own {
+                empty(server, mark).await.context(STOPPED)?;
+            }
+            Ok(is_own)
+        };
+        return backup::keeping_room(server, transfer.old_level(server), take_over).await;
+    }
+    ensure!(is_empty(server, mark).await?, IN_USE);
+    let is_own = mark.take(server, Condition::Absent, leases).await?;
+    // An application may have begun between those two.
+    if is_own && !is_empty(server, mark).await? {
+        mark.remove(server).await?;
+        bail!(IN_USE);
+    }
+    Ok(is_own)
 }
 
 async fn is_empty(server: &Server, mark: &Mark) -> Result<bool> {

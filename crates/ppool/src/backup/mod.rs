@@ -22,6 +22,7 @@ use self::file::Writer;
 use self::partial::Partial;
 use self::source::Source;
 pub use self::survey::{await_level, keeping_room, lift_limit};
+use crate::leases::Leases;
 use crate::options::{PoolPath, patiently, progress};
 use crate::say::say;
 
@@ -99,7 +100,7 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
             let is_live = !server.has_passed(entry.expires_at_ms);
             let name = || format!("cannot store \"{}\"", entry.key.escape_ascii());
             if is_live
-                && store(&server, &entry, Present::Replace).await.with_context(name)? == Stored::PastLimits
+                && store(&server, &entry, Manner::Replace).await.with_context(name)? == Stored::PastLimits
             {
                 overgrown.borrow_mut().insert(client::tag(&entry.key).to_vec());
             }
@@ -132,13 +133,15 @@ pub enum Stored {
     Plainly,
     /// Its tag is now too large. An earlier release let that happen, and so can the keys that the pool had before.
     PastLimits,
+    /// Nothing was stored.
+    NotUnderThoseLeases,
 }
 
-pub async fn store(server: &Server, entry: &Entry, present: Present) -> Result<Stored, client::Error> {
+pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<Stored, client::Error> {
     let began = Instant::now();
     let mut waives_limits = false;
     loop {
-        match patiently(|| put(server, entry, present, waives_limits)).await {
+        match patiently(|| put(server, entry, manner, waives_limits)).await {
             Err(client::Error::Invalid(_)) if !waives_limits => waives_limits = true,
             // Its bucket is full, for the pool had keys of its own there. The refusal has asked for a larger index.
             Err(client::Error::Invalid(_)) if began.elapsed() < survey::GROWTH_PATIENCE * 2 => {
@@ -150,27 +153,33 @@ pub async fn store(server: &Server, entry: &Entry, present: Present) -> Result<S
     }
 }
 
-/// What becomes of a key that the pool has already.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Present {
+pub enum Manner {
     Replace,
-    Keep,
+    /// A key that the pool has already is kept.
+    Add {
+        under: Option<Leases>,
+    },
 }
 
 async fn put(
     server: &Server,
     entry: &Entry,
-    present: Present,
+    manner: Manner,
     waives_limits: bool,
 ) -> Result<Stored, client::Error> {
     let Entry { kind, expires_at_ms, .. } = *entry;
     let (key, value) = (entry.key.clone(), entry.value.clone());
-    if kind == ValueKind::STRING && present == Present::Replace && !waives_limits {
+    if kind == ValueKind::STRING && manner == Manner::Replace && !waives_limits {
         return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
     }
     let keys = [key.clone()];
+    let are_same =
+        if let Manner::Add { under: Some(leases) } = manner { Some(leases.check(server)) } else { None };
     let change = move |update: &mut Update| {
-        if present == Present::Keep && update.version(&key).is_some() {
+        if are_same.as_ref().is_some_and(|are_same| !are_same()) {
+            return Stored::NotUnderThoseLeases;
+        } else if manner != Manner::Replace && update.version(&key).is_some() {
             return Stored::Plainly;
         }
         update.put_kind(&key, value.clone(), kind, expires_at_ms);

@@ -124,3 +124,48 @@ fn a_paused_run_keeps_others_out_and_replaces_no_value_if_it_is_overtaken_from_e
     eventually("it has ended", || !is_running(pool.pid("upgrade")));
     expect_all(&mut wire, &each(|n| format!("GET h{n} => $3 new\n")));
 }
+
+/// Starts a run as on another machine, and lets a whole second one pass while the first is about to send `bytes`.
+fn overtake_before(pool: &mut Pool, bytes: &str) {
+    let (library, source) =
+        (pool.path("pause.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/pause.c"));
+    succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
+    let mut first = pool.command(&["upgrade", "--threads", "1"]);
+    for name in OLD {
+        let copy = pool.path(&format!("{name}.copy"));
+        std::fs::copy(pool.path(name), &copy).unwrap();
+        first.arg(copy);
+    }
+    pool.spawn("first", first.env("LD_PRELOAD", library).env("PAUSE_BEFORE", bytes));
+    let status = format!("/proc/{}/status", pool.pid("first"));
+    eventually("it has paused", || std::fs::read_to_string(&status).unwrap().contains("(stopped)"));
+    succeeds(&mut upgrade(pool));
+}
+
+fn wake_the_first(pool: &Pool) {
+    pool.thaw("first");
+    eventually("it has ended", || !is_running(pool.pid("first")));
+}
+
+#[test]
+fn a_run_that_is_overtaken_amid_its_copies_brings_no_deleted_key_back() {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    overtake_before(&mut pool, "h4321");
+    wire.expect("DEL h4321 => :1");
+    wake_the_first(&pool);
+    wire.expect("EXISTS h4321 => :0");
+}
+
+/// If it did, and were killed then, the next run would empty the pool.
+#[test]
+fn a_run_that_is_overtaken_just_before_its_mark_never_puts_it() {
+    let mut pool = formatted();
+    let (mut wire, mark) = (start_servers(&mut pool), mark(&pool));
+    // A doubling would trip the watch too.
+    pool.kill("mender");
+    overtake_before(&mut pool, "unfinished run");
+    wire.expect(&format!("WATCH {mark} => +OK"));
+    wake_the_first(&pool);
+    wire.expect(&format!("MULTI => +OK\nEXISTS {mark} => +QUEUED\nEXEC => *1 :0"));
+}
