@@ -8,3 +8,8 @@
 To delete the keys afterwards would not bring back a user's key of the same name, nor happen after a kill.
 
 **Test.** `a_benchmark_keeps_out_of_a_pool_that_has_keys`.
+
+## `--redis` and `--etcd` still did
+
+An independent test of that fix found that `bench --redis` overwrote users' keys. The same check now covers every target: a `SCAN` of each shard or primary, and a range of one key in etcd. A second run on one target now needs `--among-keys`.
+Test: `keeps_out_of_gateways_that_have_keys`.

@@ -96,4 +96,4 @@ def valkey_cluster(primary_cores, replica_cores):
             wait_for(port, b"CLUSTER INFO\r\n", b"cluster_state:ok")
         for port in ports[count:]:
             wait_for(port, b"INFO replication\r\n", b"master_link_status:up")
-        yield ["--redis", addresses(ports[:count]), "--cluster", "--nodes", nodes]
+        yield ["--redis", addresses(ports[:count]), "--cluster", "--among-keys", "--nodes", nodes]

@@ -40,8 +40,8 @@ pub struct Args {
     /// A running pool with no keys, by its pool file. The workload's keys stay in it
     #[arg(long, value_name = "FILE", help_heading = TARGET)]
     pub pool: Option<PathBuf>,
-    /// Run although that pool has keys. The workload's are mixed with them for good, and replace any of the same name
-    #[arg(long, requires = "pool", help_heading = TARGET)]
+    /// Run although the target has keys. The workload's are mixed with them for good, and replace any of the same name
+    #[arg(long, help_heading = TARGET)]
     pub among_keys: bool,
     /// A gateway, Redis or Valkey; several are shards. A password goes in REDISCLI_AUTH
     #[arg(long, value_name = "ADDR,..", value_delimiter = ',', help_heading = TARGET)]

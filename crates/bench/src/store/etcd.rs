@@ -20,6 +20,16 @@ struct Key {
 }
 
 #[derive(Message)]
+struct RangeRequest {
+    #[prost(bytes = "bytes", tag = 1)]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    range_end: Bytes,
+    #[prost(int64, tag = 3)]
+    limit: i64,
+}
+
+#[derive(Message)]
 struct RangeResponse {
     #[prost(message, repeated, tag = 2)]
     kvs: Vec<KeyValue>,
@@ -94,6 +104,17 @@ impl Etcd {
         let endpoint = Channel::from_shared(url)?.connect_timeout(TIMEOUT).timeout(TIMEOUT);
         let channel = endpoint.connect().await.with_context(|| format!("cannot reach etcd at {address}"))?;
         Ok(Etcd(Grpc::new(channel)))
+    }
+
+    pub async fn has_keys(&self) -> Result<bool> {
+        let unbounded = Bytes::from_static(b"\0");
+        let first = RangeRequest { key: unbounded.clone(), range_end: unbounded, limit: 1 };
+        let range = self.call::<RangeResponse>("/etcdserverpb.KV/Range", first).await;
+        Ok(!range
+            .ok()
+            .context("cannot tell whether etcd has keys; try again, or add --among-keys")?
+            .kvs
+            .is_empty())
     }
 
     async fn call<R: Message + Default + 'static>(

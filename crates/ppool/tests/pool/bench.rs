@@ -129,7 +129,20 @@ fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
     let (bench, pool) = (Bench::new(), Pool::start(&[]));
     report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));
     refuses(&mut bench.command(&["--pool", &pool.path("pool.toml"), "--ceiling"]), "already holds data");
-    report(&mut bench.command(&["--redis", &pool.node("gateway0").addr]));
+    report(&mut bench.command(&["--redis", &pool.node("gateway0").addr, "--among-keys"]));
+}
+
+#[test]
+fn keeps_out_of_gateways_that_have_keys() {
+    let (bench, pool) = (Bench::new(), Pool::start(&["--gateways", "2", "--cluster"]));
+    pool.run(&["put", "seat", "held"]);
+    let [first, second] = ["gateway0", "gateway1"].map(|name| pool.node(name).addr);
+    refuses(&mut bench.command(&["--redis", &first, "--cluster"]), "the target has keys");
+    refuses(&mut bench.command(&["--redis", &second, "--cluster"]), "the target has keys");
+    refuses(&mut bench.command(&["--redis", &format!("{first},{second}")]), "the target has keys");
+    assert_eq!(pool.check()["keys"], 1);
+    pool.run(&["del", "seat"]);
+    report(&mut bench.command(&["--redis", &first, "--cluster"]));
 }
 
 #[test]

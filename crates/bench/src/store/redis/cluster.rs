@@ -4,7 +4,7 @@
 //! and `ASK`, and fetches the map again in the background after a `MOVED` or a failure.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -60,6 +60,12 @@ async fn fetch_map(node: &Node, address: &str) -> Result<Vec<Run<String>>> {
     let reply = node.connection(Access::Read).call(&[b"CLUSTER", b"SLOTS"]).await;
     let map = reply.as_ref().ok().and_then(|reply| parse_map(reply, address));
     map.with_context(|| format!("{address} is not in a cluster that serves every slot: {reply:?}"))
+}
+
+/// The nodes that take the writes of `seed`'s cluster.
+pub async fn primaries(seed: &str, options: Options) -> Result<BTreeSet<String>> {
+    let map = fetch_map(&Node::open(&[seed.to_owned()], options).await?, seed).await?;
+    Ok(map.into_iter().map(|mut run| run.nodes.swap_remove(0)).collect())
 }
 
 /// Succeeds once all of `addresses` have the same map, and each of them is in it.

@@ -8,7 +8,7 @@ mod wire;
 
 use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use cluster::Cluster;
 pub use cluster::require_agreement;
@@ -91,6 +91,32 @@ impl Redis {
             _ => Err(Failure::Other),
         }
     }
+}
+
+/// It scans, for a gateway's `DBSIZE` may be an estimate.
+pub async fn has_keys(addresses: &[String], is_cluster: bool) -> Result<bool> {
+    let options = Options { connections: 1, ..Options::default() };
+    let shards = match is_cluster {
+        true => cluster::primaries(&addresses[0], options).await?,
+        false => addresses.iter().cloned().collect(),
+    };
+    for address in shards {
+        let node = Node::open(std::slice::from_ref(&address), options).await?;
+        let mut cursor = None::<Bytes>;
+        while cursor.as_deref() != Some(b"0") {
+            let words = [b"SCAN", cursor.as_deref().unwrap_or(b"0"), b"COUNT", b"1000"];
+            let reply = node.connection(Access::Read).call(&words).await;
+            let page = if let Ok(Reply::Array(page)) = &reply { &page[..] } else { &[] };
+            let [Reply::Bulk(next), Reply::Array(keys)] = page else {
+                bail!("cannot tell whether {address} has keys ({reply:?}); try again, or add --among-keys");
+            };
+            if !keys.is_empty() {
+                return Ok(true);
+            }
+            cursor = Some(next.clone());
+        }
+    }
+    Ok(false)
 }
 
 fn shard<'a>(shards: &'a [Node], key: &[u8]) -> &'a Node {
