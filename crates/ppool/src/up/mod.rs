@@ -172,7 +172,7 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     supervisor.start(boxes())?;
     for node in boxes().filter(|node| !node.is_missing_from(&plan.pool)) {
         tokio::select! {
-            started = await_box(&host, node, args.wait) => started?,
+            started = await_box(&host, node, args.wait), if !plan.portless.contains(&node.addr) => started?,
             () = supervisor.death_of(node) => {}
         }
     }

@@ -55,6 +55,8 @@ pub struct Plan {
     pub pool: PoolFile,
     pub is_new: bool,
     nodes: Vec<Node>,
+    /// The boxes whose ports other programs have. They die at each start until those are free.
+    pub portless: Vec<SocketAddr>,
     _claims: Vec<UdpSocket>,
 }
 
@@ -79,7 +81,7 @@ impl Plan {
         if !state.formatted {
             check_disk(directory, &state)?;
         }
-        check_ports(nodes.iter().filter(|node| is_listed(node))).await?;
+        let portless = check_ports(nodes.iter().filter(|node| is_listed(node)), existing.as_ref()).await?;
 
         state.ports = planner.ports;
         match directory.save_state(&state) {
@@ -105,7 +107,7 @@ impl Plan {
                 )?
             }
         };
-        Ok(Plan { pool, is_new: !state.formatted, nodes, _claims: planner.claims })
+        Ok(Plan { pool, is_new: !state.formatted, nodes, portless, _claims: planner.claims })
     }
 
     pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
@@ -114,11 +116,14 @@ impl Plan {
 
     /// Whether the pool may yet serve without these nodes.
     pub fn can_spare(&self, dead: &[&Node]) -> bool {
-        let members = dead.iter().filter(|node| node.role == Role::Box && !node.is_missing_from(&self.pool));
-        // Every key needs two boxes.
-        dead.iter().all(|node| node.file.is_some() && !self.is_new)
-            && members.count() <= self.pool.boxes.len().saturating_sub(2)
+        dead.is_empty() || (!self.is_new && can_spare(&self.pool, dead))
     }
+}
+
+fn can_spare(pool: &PoolFile, dead: &[&Node]) -> bool {
+    let members = dead.iter().filter(|node| node.role == Role::Box && !node.is_missing_from(pool));
+    // Every key needs two boxes.
+    dead.iter().all(|node| node.file.is_some()) && members.count() <= pool.boxes.len().saturating_sub(2)
 }
 
 pub fn fresh(args: &Args, directory: &Directory) -> Result<State> {
@@ -179,23 +184,39 @@ fn check_disk(directory: &Directory, state: &State) -> Result<()> {
     Ok(())
 }
 
-async fn check_ports(nodes: impl Iterator<Item = &Node>) -> Result<()> {
-    let deadline = Instant::now() + PORT_RELEASE_WAIT;
+/// Returns the addresses of the boxes that an `existing` pool has to do without.
+async fn check_ports(
+    nodes: impl Iterator<Item = &Node>,
+    existing: Option<&PoolFile>,
+) -> Result<Vec<SocketAddr>> {
+    let (deadline, mut portless) = (Instant::now() + PORT_RELEASE_WAIT, Vec::new());
     for node in nodes {
         for address in [node.addr].into_iter().chain(node.metrics) {
             while let Err(error) = TcpListener::bind(address) {
+                if Instant::now() < deadline {
+                    tokio::time::sleep(POLL).await;
+                    continue;
+                }
                 let is_chosen_by_user = node.role == Role::Gateway && address == node.addr;
                 let or_else = if is_chosen_by_user { ", or choose another --port" } else { "" };
-                ensure!(
-                    Instant::now() < deadline,
+                let complaint = format!(
                     "{} cannot listen on {address}: {error}; stop what is using that port{or_else}",
                     node.name
                 );
-                tokio::time::sleep(POLL).await;
+                portless.push(node);
+                let pool = existing.filter(|pool| can_spare(pool, &portless)).context(complaint.clone())?;
+                ensure!(!is_box_of(pool, address).await?, complaint);
+                tracing::warn!("{complaint}");
+                break;
             }
         }
     }
-    Ok(())
+    Ok(portless.iter().map(|node| node.addr).collect())
+}
+
+/// Such a box may serve from a copy of this directory, whose regions must not be mixed with these.
+async fn is_box_of(pool: &PoolFile, address: SocketAddr) -> Result<bool> {
+    Ok(fabric::tcp::host(pool)?.connect(&address.to_string()).await.is_ok())
 }
 
 struct Planner<'a> {

@@ -1,7 +1,7 @@
 //! `up` on a pool whose directory is not as it left it.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, symlink};
 
 use fabric::PoolFile;
@@ -92,4 +92,23 @@ fn a_drained_box_is_off_once_the_pool_is_ready() {
     pool.open(&[]);
     assert!(pool.nodes().iter().all(|node| node.name != "box3"));
     assert!(TcpStream::connect(&drained).is_err());
+}
+
+#[test]
+fn up_does_without_a_box_whose_port_another_program_has_until_it_is_free() {
+    let mut pool = stopped_pool(&[]);
+    let [first, second] = ["box0", "box1"].map(|name| {
+        let mut listener = None;
+        eventually("the port is free", || {
+            listener = TcpListener::bind(pool.node(name).addr).ok();
+            listener.is_some()
+        });
+        listener
+    });
+    refuses(&mut pool.up_command(&[]), "box1 cannot listen");
+    drop(second);
+    pool.open(&[]);
+    pool.redis().verify(0..50, 0, 100);
+    drop(first);
+    pool.wait_until_healthy();
 }
