@@ -13,4 +13,11 @@ The guard objects only when a string follows the numbers, and the claim exceeds 
 
 **Tests.** `redis_cli::*`, and those at the end of `redis_snapshot.rs`.
 
-**Not changed.** A snapshot without a checksum is refused, though Redis loads it: damage in it would become wrong values.
+## Snapshots without a checksum
+
+Under `rdbchecksum no` Redis writes zeros for the checksum. Such a file was refused, because a crash can leave zeros at the end of any file.
+Now, if no checksum fits, the parser walks the file and skips all values. It must arrive at an end mark with eight zeros behind it. A file that is cut short does not, and zeros read as empty keys until the file ends.
+
+**Cost.** One more pass for such a file. Damage within a value goes unnoticed, as in Redis, and `import` warns of that.
+
+**Tests.** `a_snapshot_without_a_checksum_is_taken_only_whole` cuts at every byte. `a_snapshot_that_redis_wrote_without_a_checksum_is_imported`.

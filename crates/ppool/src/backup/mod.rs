@@ -1,6 +1,7 @@
 //! `export` and `import`.
 
 mod file;
+mod lookahead;
 mod partial;
 mod redis_snapshot;
 mod source;

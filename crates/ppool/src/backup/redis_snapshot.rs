@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Read, Seek, Take};
+use std::io::{self, BufReader, Read, Seek, Take};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
 use crc_fast::{CrcAlgorithm, Digest};
 use rdb::constants::{encoding_type, op_code};
@@ -12,6 +12,7 @@ use rdb::types::{RdbValue, Type};
 use rdb::{Filter, RdbDecoder};
 
 use super::file::Entry;
+use super::lookahead::Lookahead;
 
 pub const MAGIC: &[u8] = b"REDIS";
 const CHECKSUM_BYTES: usize = 8;
@@ -20,25 +21,28 @@ const FIELDS_BYTES_MAX: u64 = 512;
 const HAS_COMMANDS: &str =
     "this is an append-only file, whose commands cannot be imported; load it into Redis, and SAVE";
 const DAMAGED: &str = "the snapshot is damaged or cut short; have Redis write another, with SAVE";
-/// Under `rdbchecksum no`, Redis writes zeros. So does a crash that loses the end of a file.
-const NO_CHECKSUM: &str = "the snapshot has no checksum, so damage would go unnoticed; load it into a Redis that has `rdbchecksum yes`, and SAVE";
+const OTHER_KIND: &str = "cannot read this kind of Redis snapshot";
+const TOO_LARGE: &str = "values larger than 1 MiB";
 
 /// Is told of each key that is left out, and what kind of keys that is among.
 pub type Leave<'a> = &'a dyn Fn(&[u8], &'static str);
 
 /// The parser asks about a key's database, then about its type, and last about the key, before it reads the value.
-struct Sieve<'a> {
+struct Sieve<'a, R> {
+    input: Lookahead<R>,
+    encoding: Cell<u8>,
     leave: Leave<'a>,
     objection: Cell<Option<&'static str>>,
 }
 
-impl Filter for Sieve<'_> {
+impl<R: Read> Filter for Sieve<'_, R> {
     fn matches_db(&self, database: u32) -> bool {
         self.objection.set((database != 0).then_some("keys of databases other than 0"));
         true
     }
 
     fn matches_type(&self, encoding: u8) -> bool {
+        self.encoding.set(encoding);
         let has_expiring_fields =
             (encoding_type::HASH_METADATA_PRE_GA..=encoding_type::HASH_LIST_PACK_EX).contains(&encoding);
         let objection = match Type::from_encoding(encoding) {
@@ -56,14 +60,15 @@ impl Filter for Sieve<'_> {
     }
 
     fn matches_key(&self, key: &[u8]) -> bool {
-        self.objection.get().inspect(|objection| (self.leave)(key, objection)).is_none()
+        let for_size = || self.input.is_at_huge_value(self.encoding.get()).then_some(TOO_LARGE);
+        self.objection.get().or_else(for_size).inspect(|objection| (self.leave)(key, objection)).is_none()
     }
 }
 
 /// Returns the length of the snapshot, which ends with a mark and the checksum of all before it. Other bytes may follow:
 /// `redis-cli` leaves the end of a longer file that it overwrites, and in a pipe the delimiter of the transfer.
 ///
-/// The parser does not look at the checksum, and should not be handed damaged lengths. So it cannot find that end.
+/// The parser does not look at the checksum, so it is asked for that end only if no checksum fits.
 pub fn verify(mut file: &File) -> Result<u64> {
     file.rewind()?;
     let mut digest = Digest::new(CrcAlgorithm::Crc64Redis);
@@ -82,9 +87,29 @@ pub fn verify(mut file: &File) -> Result<u64> {
         unseen.drain(..at);
         seen_bytes += at as u64;
     }
-    let length = length.context(if unseen == [0; CHECKSUM_BYTES] { NO_CHECKSUM } else { DAMAGED })?;
+    let length = length.map_or_else(|| length_without_checksum(file), Ok)?;
     ensure!(length == file.metadata()?.len() || !begins_a_log(file)?, HAS_COMMANDS);
     Ok(length)
+}
+
+/// Under `rdbchecksum no`, Redis writes zeros for it. A crash may leave zeros too, but then the keys lead to no end mark.
+fn length_without_checksum(mut file: &File) -> Result<u64> {
+    struct NoKeys;
+    impl Filter for NoKeys {
+        fn matches_db(&self, _: u32) -> bool {
+            false
+        }
+    }
+    file.rewind()?;
+    let file_bytes = file.metadata()?.len();
+    let input = Guard { input: BufReader::new(file).take(file_bytes), fields: Default::default() };
+    let last = RdbDecoder::new(input, NoKeys).context(OTHER_KIND)?.last();
+    let Some(Ok(RdbValue::Checksum(rest))) = last else { bail!(DAMAGED) };
+    ensure!(rest.starts_with(&[0; CHECKSUM_BYTES]), DAMAGED);
+    tracing::warn!(
+        "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
+    );
+    Ok(file_bytes - (rest.len() - CHECKSUM_BYTES) as u64)
 }
 
 /// Whether one of the snapshot's first fields says that Redis wrote it for an append-only file.
@@ -146,9 +171,10 @@ impl<R: Read> Read for Guard<R> {
 }
 
 pub fn entries(input: Take<impl Read>, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
-    let input = Guard { input, fields: Default::default() };
-    let sieve = Sieve { leave, objection: Cell::new(None) };
-    let items = RdbDecoder::new(input, sieve).context("cannot read this kind of Redis snapshot")?;
+    let (bytes, input) = (input.limit(), Lookahead::new(input));
+    let sieve = Sieve { input: input.share(), encoding: Cell::default(), leave, objection: Cell::new(None) };
+    let input = Guard { input: input.take(bytes), fields: Default::default() };
+    let items = RdbDecoder::new(input, sieve).context(OTHER_KIND)?;
     Ok(items.filter_map(move |item| item.map(|item| entry(item, leave)).context(DAMAGED).transpose()))
 }
 
@@ -163,7 +189,7 @@ fn entry(item: RdbValue, leave: Leave) -> Option<Entry> {
     let objection = if key.len() > KEY_BYTES_MAX {
         "keys longer than 1 KiB"
     } else if value.len() > VALUE_BYTES_MAX {
-        "values larger than 1 MiB"
+        TOO_LARGE
     } else if expires_at_ms.is_some_and(|deadline| layout::Entry::clamp_deadline(deadline) < deadline) {
         "keys that expire after the year 10889"
     } else {
@@ -240,5 +266,44 @@ fn the_commands_of_an_append_only_file_are_not_dropped() {
             io::Write::write_all(&mut file, &[&bytes, tail.as_bytes()].concat()).unwrap();
             assert_eq!(verify(&file).is_ok(), is_taken, "{is_log}, {tail:?}");
         }
+    }
+}
+
+#[test]
+fn a_snapshot_without_a_checksum_is_taken_only_whole() {
+    let length_of = |bytes: &[u8]| {
+        let mut file = tempfile::tempfile().unwrap();
+        io::Write::write_all(&mut file, bytes).unwrap();
+        verify(&file).ok()
+    };
+    let end = b"\xff\0\0\0\0\0\0\0\0";
+    // One value looks like the end.
+    let whole = [&b"REDIS0011\0\x01a\x09"[..], end, b"\0\x01b\x01v", end].concat();
+    for tail in [&b""[..], b"more", end] {
+        assert_eq!(length_of(&[&whole, tail].concat()), Some(whole.len() as u64));
+    }
+    for cut in 0..whole.len() {
+        assert_eq!(length_of(&whole[..cut]), None, "{cut}");
+    }
+    for cut in 0..=whole.len() - end.len() {
+        assert_eq!(length_of(&[&whole[..cut], &[0; 64]].concat()), None, "zeros from {cut}");
+    }
+}
+
+/// Their compressed bytes are nonsense, which only unpacking them shows.
+#[test]
+fn huge_values_are_left_out_without_being_unpacked() {
+    let compressed = |kib: u32| {
+        let [stored, claimed] = [kib * 16, kib * 1024].map(u32::to_be_bytes);
+        [&b"\xc3\x80"[..], &stored, b"\x80", &claimed, &vec![0xff; kib as usize * 16]].concat()
+    };
+    let fields = [&b"\x3f"[..], &[&b"\xc1ab"[..], &compressed(512)].concat().repeat(63)].concat();
+    for (encoding, value) in [(0, compressed(64 << 10)), (16, compressed(64 << 10)), (4, fields)] {
+        let file = [&b"REDIS0011"[..], &[encoding], b"\x04huge", &value, b"\0\x01k\x01v\xff"].concat();
+        let left = Cell::new(None);
+        let leave = |_: &[u8], why| left.set(Some(why));
+        let read = entries(file.as_slice().take(file.len() as u64), &leave).unwrap();
+        assert_eq!(Vec::from_iter(read.map(|entry| entry.unwrap().key)), ["k"]);
+        assert_eq!(left.get(), Some("values larger than 1 MiB"));
     }
 }

@@ -191,9 +191,9 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
         fs::write(pool.path("damaged.rdb"), damaged).unwrap();
         refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "damaged or cut short");
     }
-    flipped.last_chunk_mut::<8>().unwrap().fill(0);
+    flipped[whole.len() / 2..].fill(0);
     fs::write(pool.path("damaged.rdb"), flipped).unwrap();
-    refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "no checksum");
+    refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "damaged or cut short");
     theirs.pipeline(&Vec::from_iter((0..257).map(|index| format!("SET {{crowd}}{index} 1"))));
     theirs.expect("SWAPDB 0 1 => +OK \n SAVE => +OK");
     refuses(&mut pool.command(&["import", &file]), "more than 256 keys or 8 MiB: 257");

@@ -36,3 +36,22 @@ fn a_stream_whose_group_stands_at_195_is_left_out() {
     pool.run(&["import", "--leave-out-unfit", &pool.path("dump.rdb")]);
     assert_eq!(pool.redis().call(&["GET", "seat"]), Reply::text("v"));
 }
+
+#[test]
+fn a_snapshot_that_redis_wrote_without_a_checksum_is_imported() {
+    let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
+    let mut pool = Pool::start(&["--box-size", "16M"]);
+    let address = free_address();
+    let flags =
+        ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
+    pool.spawn_server(
+        "redis",
+        Command::new("redis-server").args(flags).args(["--rdbchecksum", "no"]),
+        &address,
+    );
+    testkit::Redis::connect(&address).write(0..100, 0, 300);
+    Wire::connect(&address).expect("SAVE => +OK");
+    assert!(fs::read(pool.path("dump.rdb")).unwrap().ends_with(&[0; 8]));
+    pool.run(&["import", &pool.path("dump.rdb")]);
+    pool.redis().verify(0..100, 0, 300);
+}
