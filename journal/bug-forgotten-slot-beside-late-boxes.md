@@ -27,8 +27,8 @@ Notes of the former kind count as none. By computation one in a billion passes f
 
 **What is left.**
 - A box that forgets both the slot and the note, while the other holder is missed.
-- A note that is over a million writes or 55 views ahead of both slots is not recognised.
-- A replica that has moved gets its note only from the next reader, or from the scrub.
-- A repair reads no notes. That takes a second fault: the other holder is damaged. A [rebuild](bug-a-rebuild-ignores-commit-notes.md) does.
+- A note that is [very far ahead](bug-a-given-up-replica-hides-a-note.md) of both slots is not recognised.
+
+Later fixes: [a rebuild](bug-a-rebuild-ignores-commit-notes.md); and [a replica that is given up, repaired or moved](bug-a-given-up-replica-hides-a-note.md).
 
 A slot that goes back amid a write has fixes of its own: [twins](bug-twins-on-two-followers.md), and [a dead writer](bug-a-slot-goes-back-beside-a-dead-writer.md).

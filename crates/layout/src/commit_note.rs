@@ -9,6 +9,8 @@
 //! another layout, in which they are.
 //!
 //! It has only the low bits of a rank, and the check covers all of it. So it is read beside a rank that is near.
+//! A note stays when its bucket moves on, and 64 views or generations later it may pass for a new one. So a word that could
+//! be such a stale note says nothing, and nobody writes one.
 
 use protocol::{Generation, Heard, Initials, Note, Notes, Rank, Replica, View};
 
@@ -22,6 +24,15 @@ const CHECK_LIMIT: u64 = 31 << 13;
 const ONLY_PROMISE: u64 = 0;
 /// How many generations a note may be ahead of its reader's map.
 const GENERATIONS_AHEAD: u64 = 3;
+/// How many times further ahead a seq may be in a view that is likely.
+const LAPS_MAX: u64 = 256;
+/// A stale note is known for one within so many times 64 views or generations, and in a bucket's first four million writes.
+const STALE_TURNS_MAX: u64 = 16;
+const STALE_LAPS_MAX: u64 = 4;
+/// How many ranks the search for a bare checksum tries, and in how many views of each of how many generations.
+const SEARCH_RANKS_MAX: u64 = 1 << 22;
+const SEARCH_VIEWS_MAX: u64 = 16;
+const SEARCH_GENERATIONS_MAX: u64 = 128;
 
 /// It lies apart from the slot, in the word for a [`LocationHint`](crate::LocationHint).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +40,18 @@ pub struct CommitNote(pub u64);
 
 impl CommitNote {
     /// A promise that is over 7 generations or 15 views ahead of the state takes that state's place.
+    /// The rare note that would pass for a stale one does without its initials.
     pub fn of(geometry: &Geometry, bucket: Bucket, note: Note) -> CommitNote {
+        let (mut word, view) = CommitNote::pack(geometry, bucket, note);
+        if may_be_stale(geometry, bucket, word, view) {
+            (word, _) = CommitNote::pack(geometry, bucket, Note { initials: Initials::default(), ..note });
+        }
+        let word = exchange(word);
+        CommitNote(word >> 22 << 25 | MARK | bits(word, 0, 22))
+    }
+
+    /// The check with the fields, and the view that it covers.
+    fn pack(geometry: &Geometry, bucket: Bucket, note: Note) -> (u64, View) {
         let (Rank { view, seq }, promise) = match pack_promise(note.rank.view, note.promised) {
             _ if note.promised == note.rank.view => (note.rank, None),
             Some(promise) if note.rank != Rank::default() => (note.rank, Some(promise)),
@@ -44,8 +66,7 @@ impl CommitNote {
             | bits(view.number, 0, 6) << 20
             | promise.unwrap_or(0) << seq_bits
             | bits(seq, 0, seq_bits);
-        let word = exchange(check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields);
-        CommitNote(word >> 22 << 25 | MARK | bits(word, 0, 22))
+        (check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields, view)
     }
 
     /// Whether it may be a note, and so is no hint.
@@ -56,8 +77,17 @@ impl CommitNote {
 
     /// What it says to a reader in `generation`. That is nothing if it is no note of this bucket, or is more than 55 views
     /// or a million writes ahead of `near`, or far behind that. With a promise, it may be 7,000 writes ahead.
+    ///
+    /// It may be 256 times as many writes ahead in the views that go on while one replica is out: that of `near` and the next
+    /// two, and the first three of `generation`. Allowing that in all would let more noise through.
     pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Note {
         let word = exchange(self.0 >> 25 << 22 | bits(self.0, 0, 22));
+        if !self.is_marked()
+            || word >> 43 >= CHECK_LIMIT
+            || self == Self::bare_checksum(geometry, bucket, near)
+        {
+            return Note::default();
+        }
         let complete = |start, count, near: u64, behind| {
             let lowest = near.saturating_sub(behind);
             lowest.wrapping_add(bits((word >> start as u32).wrapping_sub(lowest), 0, count))
@@ -70,13 +100,19 @@ impl CommitNote {
             let near_number = if generation == near.generation() { near.view.number } else { 0 };
             View { generation, number: complete(20, 6, near_number, 8) }
         };
-        let fits = |&view: &View| {
-            self.is_marked()
-                && view.generation.0 <= generation.max(near.generation()).0 + GENERATIONS_AHEAD
-                && check(geometry, bucket, bits(word, 0, 43), view, seq >> seq_bits) == word >> 43
+        let rank_in = |view: View| {
+            let is_soon_after = |first: View| (first..=first.next().next()).contains(&view);
+            let is_likely = [near.view, generation.first_view()].into_iter().any(is_soon_after);
+            let laps_max = if is_likely && promise != Some(ONLY_PROMISE) { LAPS_MAX } else { 1 };
+            let laps = laps(geometry, bucket, word, view, seq >> seq_bits);
+            let rank = Rank { view, seq: seq.wrapping_add(laps << seq_bits) };
+            let fits = view.generation.0 <= generation.max(near.generation()).0 + GENERATIONS_AHEAD
+                && laps < laps_max
+                && (rank == near || !may_be_stale(geometry, bucket, word, view));
+            fits.then_some(rank)
         };
         let around = [(near.generation(), 0), (generation, 63 - GENERATIONS_AHEAD)];
-        let Some(view) = around.into_iter().map(in_generation_around).find(fits) else {
+        let Some(Rank { view, seq }) = around.into_iter().map(in_generation_around).find_map(rank_in) else {
             return Note::default();
         };
         if promise == Some(ONLY_PROMISE) {
@@ -88,6 +124,27 @@ impl CommitNote {
             is_secured: bits(word, 33, 1) == 1,
             promised: promise.map_or(view, |promise| unpack_promise(view, promise)),
         }
+    }
+
+    /// Regions of this format may hold such words where their notes are. A few in a hundred million pass for one.
+    pub fn bare_checksum(geometry: &Geometry, bucket: Bucket, Rank { view, seq }: Rank) -> CommitNote {
+        CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
+    }
+
+    /// Whether it is that of a rank which the bucket may have had before `top`. In a long history it tries only the first
+    /// ranks and the last.
+    pub fn is_bare_checksum(self, geometry: &Geometry, bucket: Bucket, top: Rank) -> bool {
+        let views_of = |generation| {
+            let is_latest = generation == top.generation();
+            let last = if is_latest { top.view.number } else { SEARCH_VIEWS_MAX };
+            ends(last, SEARCH_VIEWS_MAX).map(move |number| View { generation, number })
+        };
+        let views = Vec::from_iter(
+            ends(top.generation().0, SEARCH_GENERATIONS_MAX).map(Generation).flat_map(views_of),
+        );
+        ends(top.seq, SEARCH_RANKS_MAX / views.len() as u64).any(|seq| {
+            views.iter().any(|&view| Self::bare_checksum(geometry, bucket, Rank { view, seq }) == self)
+        })
     }
 
     /// What the notes of some replicas say, beside the slots that were `heard`.
@@ -112,6 +169,30 @@ fn seq_bits(promise: Option<u64>) -> u32 {
 fn check(geometry: &Geometry, bucket: Bucket, fields: u64, view: View, rest_of_seq: u64) -> u64 {
     let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, fields]);
     (hash % CHECK_LIMIT + rest_of_seq) % CHECK_LIMIT
+}
+
+/// What must be added to `rest_of_seq` for the check of `word` to hold in `view`.
+fn laps(geometry: &Geometry, bucket: Bucket, word: u64, view: View, rest_of_seq: u64) -> u64 {
+    ((word >> 43) + CHECK_LIMIT - check(geometry, bucket, bits(word, 0, 43), view, rest_of_seq)) % CHECK_LIMIT
+}
+
+/// Whether its check also holds in a view before `view` that has the same low bits.
+fn may_be_stale(geometry: &Geometry, bucket: Bucket, word: u64, view: View) -> bool {
+    let earlier = |own: u64| {
+        ends(own >> 6, STALE_TURNS_MAX)
+            .map(move |turn| turn << 6 | bits(own, 0, 6))
+            .filter(move |&it| it < own)
+    };
+    let in_generation = |it| View { generation: Generation(it), number: bits(view.number, 0, 6) };
+    let views = earlier(view.number).map(|number| View { number, ..view });
+    let mut views = views.chain(earlier(view.generation.0).map(in_generation));
+    views.any(|view| laps(geometry, bucket, word, view, 0) < STALE_LAPS_MAX)
+}
+
+/// The numbers up to `last`, or about `count` of them: the first and the last.
+fn ends(last: u64, count: u64) -> impl Iterator<Item = u64> {
+    let first = (count / 2).min(last);
+    (0..first).chain(last.saturating_sub(count / 2).max(first)..=last)
 }
 
 fn exchange(word: u64) -> u64 {
@@ -196,6 +277,59 @@ mod tests {
                 Note::default()
             );
             assert_eq!(LocationHint(note.0).extent(noted), None);
+        }
+    }
+
+    #[test]
+    fn a_note_tells_its_rank_beside_a_replica_that_has_been_out_for_hours() {
+        let near = rank(7, 500, 1 << 40);
+        for (generation, number) in [(7, 500), (7, 502), (9, 0), (9, 2)] {
+            let read = |seq| {
+                let word = CommitNote::of(&GEOMETRY, BUCKET, secured(rank(generation, number, seq)));
+                word.decode(&GEOMETRY, BUCKET, Generation(9), near).rank
+            };
+            for writes in [2_000_000, 250_000_000] {
+                assert_eq!(read(near.seq + writes), rank(generation, number, near.seq + writes));
+                assert_eq!(read(near.seq - writes), Rank::default());
+            }
+        }
+    }
+
+    #[test]
+    fn each_bare_checksum_that_passes_for_a_note_is_found_out_and_no_note_is() {
+        let (old, top) = (rank(2, 1, 700), rank(4, 0, 3000));
+        let read = |bucket, near| {
+            CommitNote::bare_checksum(&GEOMETRY, bucket, old).decode(&GEOMETRY, bucket, Generation(70), near)
+        };
+        let buckets = (0..).map(|index| Bucket { index, ..BUCKET });
+        for bucket in buckets.filter(|&it| read(it, top) != Note::default()).take(5) {
+            assert_eq!(read(bucket, old), Note::default());
+            assert!(
+                CommitNote::bare_checksum(&GEOMETRY, bucket, old).is_bare_checksum(&GEOMETRY, bucket, top)
+            );
+            assert!(
+                !CommitNote::of(&GEOMETRY, bucket, secured(old)).is_bare_checksum(&GEOMETRY, bucket, top)
+            );
+        }
+    }
+
+    #[test]
+    fn a_stale_note_never_passes_for_a_new_one_nor_a_new_one_for_stale() {
+        let stale = secured(rank(3, 1, 8));
+        for (near, new) in [
+            (rank(3, 20, 30), rank(3, 65, 90)),
+            (rank(5, 0, 9), rank(67, 1, 10)),
+            (rank(643, 0, 9), rank(643, 1, 10)),
+        ] {
+            for bucket in (0..1_000_000).map(|index| Bucket { index, ..BUCKET }) {
+                let read = |note| {
+                    CommitNote::of(&GEOMETRY, bucket, note)
+                        .decode(&GEOMETRY, bucket, new.generation(), near)
+                        .rank
+                };
+                assert!(read(stale) < near, "beside {near} it reads as {}", read(stale));
+                assert_eq!(read(secured(new)), new);
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{BoxId, Bucket, Map, PartitionId};
 use protocol::{Replica, ReplicaSet};
-use replica::{Error, Fault, Step, register};
+use replica::{Error, Fault, Step, recover, register};
 
 use crate::jobs::Jobs;
 use crate::leader::Leader;
@@ -99,7 +99,12 @@ async fn vet_partition(
         return Err(Error::Unavailable);
     }
     let vet_bucket = async |bucket| {
-        let is_whole = leader.retry(bucket).run(async |step: &Step| is_whole(step, others).await).await?;
+        let attempt = async |step: &Step| {
+            let is_whole = is_whole(step, others).await;
+            recover::quarantine_if_behind_note(step).await?;
+            if (step.heard().quarantined() & others).is_empty() { is_whole } else { Ok(false) }
+        };
+        let is_whole = leader.retry(bucket).run(attempt).await?;
         is_whole.then_some(()).ok_or(Error::Corrupt)
     };
     let mut cursor = Bucket { partition, index: 0 };

@@ -6,6 +6,7 @@
 //! **One of the two may have forgotten a write that the other never got.** So whoever answers from a state that a replica
 //! may lack first leaves a [commit note](crate::note), apart from the slots ([`Heard::note_takers`]). Any two replicas then
 //! show that state or its note, even if one slot has gone back. A step that finds only the note must hear the third.
+//! If the map has given that up, or it is damaged, the state is lost, and only an operator may do without it.
 //!
 //! **The third may hold a write that is still open.** A primary keeps a state that nobody has copied, and whoever hears
 //! it next commits it. That is harmless but for an export: a write from before its announcement has kept nothing, so it
@@ -49,6 +50,14 @@ impl Notes {
         self.any(|note| note.is_secured && (note.rank == rank || note.is_past(rank)))
     }
 
+    /// Those that say more than the slots which were `heard`.
+    pub fn beyond(&self, heard: &Heard) -> ReplicaSet {
+        let top = heard.top().unwrap_or_default();
+        let says_more =
+            |note: Note| note.rank > top || shows_loss(note, top) || note.promised > heard.lowest_open_view();
+        ReplicaSet::of(|replica| says_more(self.notes[replica]))
+    }
+
     /// The highest view that they have promised.
     pub fn promised(&self) -> View {
         self.notes.0.into_iter().map(|note| note.promised).max().unwrap_or_default()
@@ -62,12 +71,21 @@ fn are_rivals(one: Rank, other: Rank) -> bool {
     earlier != later && earlier.generation() == later.generation() && earlier.seq >= later.seq
 }
 
+/// Whether a call may have answered from a state that the one at `top` leaves out. A state that is only chosen tells that
+/// of its base.
+fn shows_loss(note: Note, top: Rank) -> bool {
+    match note.is_secured {
+        true => note.rank > top || are_rivals(note.rank, top),
+        false => note.rank > Rank { seq: top.seq + 1, ..top },
+    }
+}
+
 /// What a step must see to before it goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
     /// It must read the notes of these replicas.
     Notes(ReplicaSet),
-    /// It must hear the [missing](Heard::missing) replica, unless it has only read the slots too early.
+    /// It must hear the [missing](Heard::missing) replica, unless it has only read the slots too early. There may be none.
     Third,
     /// It must commit a state on the replicas that it has heard, which ends any view that the other one leads.
     NewState,
@@ -78,6 +96,12 @@ impl Heard {
     #[inline]
     pub fn missing(&self) -> ReplicaSet {
         self.group.members().minus(self.sound())
+    }
+
+    /// Whether a replica is [missing](Heard::missing), or a position has none.
+    #[inline]
+    pub fn does_without_one(&self) -> bool {
+        self.group.lacks_one_in(self.sound())
     }
 
     /// What a step that has heard a quorum still lacks, before it answers from the latest state or builds on it.
@@ -91,11 +115,11 @@ impl Heard {
             self.lowest_open_view() > rank.view
                 || !(missing & self.group.at(self.group.primary(rank.view))).is_empty()
         };
-        if missing.is_empty() {
+        if !self.does_without_one() {
             None
         } else if !unread.is_empty() {
             Some(Lack::Notes(unread))
-        } else if notes.any(|note| note.rank > top || (note.is_secured && are_rivals(note.rank, top))) {
+        } else if notes.any(|note| shows_loss(note, top) || (note.rank > top && !missing.is_empty())) {
             Some(Lack::Third)
         } else {
             beside_cut.is_some_and(is_open).then_some(Lack::NewState)
@@ -106,9 +130,19 @@ impl Heard {
     /// then take that position's place, for steps that hear three replicas read no notes.
     pub fn behind_its_note(&self, notes: Notes) -> Option<Replica> {
         let top = self.top().filter(|_| self.sound().without(Replica::Incoming).len() < 3)?;
-        // A state that is only chosen tells that of its base.
-        let is_ahead = |note: Note| note.rank > top && (note.is_secured || note.rank.seq > top.seq + 1);
-        self.sound().iter().find(|&replica| is_ahead(notes.notes[replica]))
+        self.sound().iter().find(|&replica| shows_loss(notes.notes[replica], top))
+    }
+
+    /// The note that the incoming replica must [inherit](Note::inheriting) before it takes over, because one of the two
+    /// that stay may lack its state.
+    pub fn heirs_note(&self, notes: Notes) -> Option<Note> {
+        let held = self.vote(Replica::Incoming)?.rank;
+        let secured = notes.notes.0.into_iter().filter(|note| note.is_secured && note.rank <= held);
+        let note = secured.max_by_key(|note| note.rank)?;
+        let holders = self.holding(|vote| vote.rank >= note.rank);
+        let may_lack = |it: Replica| self.group.at(it).len() == 1 && !holders.contains(it);
+        let is_due = Replica::POSITIONS.into_iter().any(may_lack);
+        (is_due && notes.notes[Replica::Incoming].rank < note.rank).then_some(note)
     }
 
     /// Whether the second follower was not heard with the state at `rank`, or a later one of its view.

@@ -105,6 +105,12 @@ impl Group {
         (positions & self.active).len() >= 2 || positions.len() == 3
     }
 
+    /// Whether `set` leaves out a member, or a position has lost its replica.
+    #[inline]
+    pub fn lacks_one_in(self, set: ReplicaSet) -> bool {
+        !set.includes(self.members | ReplicaSet::ALL.without(Replica::Incoming))
+    }
+
     /// The position that makes the states of `view`. Buckets take turns, which spreads that work over the boxes.
     #[inline]
     pub fn primary(self, view: View) -> Replica {

@@ -105,6 +105,13 @@ impl Note {
         }
     }
 
+    /// The note once it says as much as another replica's `secured` one. It keeps its promise, for that state may have been
+    /// answered from already.
+    pub fn inheriting(self, secured: Note) -> Note {
+        let promised = self.promised.max(secured.rank.view);
+        if self.rank < secured.rank { Note { promised, ..secured } } else { self }
+    }
+
     /// The note once it has promised `view`, which is to begin from `base`.
     pub fn promising(self, view: View, base: Name) -> Result<Note, Objection> {
         if self.names_twin_of(base) {

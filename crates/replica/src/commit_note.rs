@@ -14,6 +14,9 @@ use crate::step::{Fault, Step};
 use crate::twin::{self, Identity};
 use crate::voucher::has_voucher;
 
+/// A step that has only lost a race is seldom this many states behind a note.
+const RACE_SEQS_MAX: u64 = 64;
+
 /// Has the primary's note choose `state`, and no twin of it. If the note is past it, a voucher must show its choice.
 pub(crate) async fn choose(step: &Step, state: Identity) -> Result<(), Fault> {
     let (name, primary) = (state.name(), step.group().primary(state.mark.rank.view));
@@ -68,6 +71,13 @@ pub(crate) async fn promise(step: &Step, replicas: ReplicaSet, view: View, base:
     change(step, replicas, Rank { view, ..base }, |note| note.promising(view, name)).await
 }
 
+/// Gives the incoming replica the [note that it lacks](Heard::heirs_note), if the step has read one.
+pub(crate) async fn hand_down(step: &Step) -> Result<(), Fault> {
+    let Some(secured) = step.heard().heirs_note(seen(step)) else { return Ok(()) };
+    let top = step.judge(Heard::top).unwrap_or_default();
+    change(step, Replica::Incoming.into(), top, |note| Ok(note.inheriting(secured))).await
+}
+
 pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {
     let willing = step.willing();
     step.judge(|heard| heard.note_takers(rank, willing)).ok_or(Fault::Silent)
@@ -99,6 +109,10 @@ async fn change(
         for replica in open.iter() {
             let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
             let note = decode(step, word, rank);
+            if rule(note).is_err() && note.rank.seq > rank.seq + RACE_SEQS_MAX {
+                // The word may be no note.
+                step.call_mender(replica);
+            }
             match rule(note) {
                 Ok(new) if new == note => {}
                 Ok(new) => swaps.push(swap(step, replica, word, new)),

@@ -18,9 +18,9 @@ pub fn lack(
     answer: Option<Rank>,
 ) -> Option<Lack> {
     // Nearly every step hears all replicas.
-    let for_missing = match heard.missing().is_empty() {
-        true => None,
-        false => heard.lack(notes(), answer.filter(|_| cut::is_announced(era, bucket))),
+    let for_missing = match heard.does_without_one() {
+        false => None,
+        true => heard.lack(notes(), answer.filter(|_| cut::is_announced(era, bucket))),
     };
     for_missing.or_else(|| cut::is_open_to_late_write(era, bucket, heard, answer?).then_some(Lack::NewState))
 }
@@ -38,7 +38,15 @@ impl Step {
         let mut has_heard_twice = false;
         loop {
             match self.lack(None) {
-                None | Some(Lack::NewState) => return Ok(()),
+                None | Some(Lack::NewState) => {
+                    // Either the map is old, or that word [is no note](crate::note_word::erase_false).
+                    if commit_note::seen(self).promised().generation
+                        > self.judge(Heard::lowest_open_view).generation
+                    {
+                        self.call_mender_for_notes();
+                    }
+                    return Ok(());
+                }
                 Some(Lack::Notes(replicas)) => {
                     let read = commit_note::read(self, replicas).await;
                     self.hear_arrived().await;
@@ -57,17 +65,21 @@ impl Step {
         }
     }
 
+    fn call_mender_for_notes(&self) {
+        self.judge(Heard::sound).iter().take(1).for_each(|replica| self.call_mender(replica));
+    }
+
     async fn hear_missing(&self) -> Result<(), Fault> {
         let missing = self.judge(Heard::missing);
         self.insist_also_on(missing);
         self.ask(missing);
         self.hear(missing).await;
         let heard = self.heard();
-        heard.sound().iter().take(1).for_each(|replica| self.call_mender(replica));
-        match heard.missing().is_empty() {
-            true => Ok(()),
-            false if heard.damaged().is_empty() => Err(Fault::Silent),
-            false => Err(Fault::Damaged),
+        self.call_mender_for_notes();
+        match self.lack(None) {
+            None => Ok(()),
+            Some(_) if heard.damaged().is_empty() && !heard.missing().is_empty() => Err(Fault::Silent),
+            Some(_) => Err(Fault::Damaged),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use fabric::{Flush, Ticket};
 use layout::CommitNote;
-use protocol::{Note, Notes, Rank, Replica, ReplicaSet};
+use protocol::{Heard, Note, Notes, Rank, Replica, ReplicaSet};
 
 use crate::lease::Lease;
 use crate::step::{Fault, Step};
@@ -45,6 +45,23 @@ pub(crate) fn seen(step: &Step) -> Notes {
     let sights = step.sights.borrow();
     let notes = Replica::ALL.into_iter().filter_map(|replica| Some((replica, sights[replica].note?)));
     step.judge(|heard| CommitNote::decode_all(step.geometry(), step.bucket, heard, notes))
+}
+
+/// Erases each word that says more than the step's slots, and is only a [bare checksum](CommitNote::is_bare_checksum).
+/// That is for the mender to find out, for it may take milliseconds.
+pub async fn erase_false(step: &Step) -> Result<(), Fault> {
+    let sound = step.judge(Heard::sound);
+    read(step, sound).await?;
+    let top = step.judge(Heard::top).unwrap_or_default();
+    for replica in (seen(step).beyond(&step.heard()) & sound).iter() {
+        let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
+        if word.is_bare_checksum(step.geometry(), step.bucket, top) {
+            let (lease, address) = place(step, replica)?;
+            step.word(replica, lease.link.cas(address, word.0, 0, Flush::Yes)).await?;
+            refresh(step, replica).await?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn decode(step: &Step, word: CommitNote, near: Rank) -> Note {

@@ -3,6 +3,7 @@
 use layout::Tier;
 use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
+pub use crate::note_word::erase_false as erase_false_notes;
 use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;
@@ -26,8 +27,9 @@ pub enum Progress {
 /// Passes a bucket on its slots alone, if it can.
 /// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
 pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: Notes) -> Option<Passed> {
+    let are_in_order = heard.behind_its_note(notes).is_none() && heard.heirs_note(notes).is_none();
     match catch_up.need(&step.partition().membership, heard) {
-        Ok(Need::Nothing(passed)) if heard.behind_its_note(notes).is_none() => Some(passed),
+        Ok(Need::Nothing(passed)) if are_in_order => Some(passed),
         _ => None,
     }
 }
@@ -43,11 +45,17 @@ pub async fn catch_up(
     step.insist_on(target.into());
     step.ask(step.willing().minus(step.heard().sound()));
     step.hear(ReplicaSet::ALL).await;
-    quarantine_if_behind_note(step).await?;
     let mut has_heard_twice = false;
     for _ in 0..ROUNDS_MAX {
+        quarantine_if_behind_note(step).await?;
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
-            Need::Nothing(passed) => return Ok(Progress::Passed(passed)),
+            Need::Nothing(passed) => {
+                if target == Replica::Incoming {
+                    erase_false_notes(step).await?;
+                    commit_note::hand_down(step).await?;
+                }
+                return Ok(Progress::Passed(passed));
+            }
             Need::Raise(vote) => match raise(step, target, vote, tier, bytes_max).await {
                 Err(Fault::Damaged) if matches!(has_other_start(step, target, vote.rank).await, Ok(true)) => {
                     let passed = catch_up.keep_own_start(&step.heard());
@@ -86,18 +94,22 @@ pub async fn catch_up(
 
 /// A slot that is [behind its note](Heard::behind_its_note) counts as damage. So its bucket waits for the replica that is
 /// out, or for a salvage.
-async fn quarantine_if_behind_note(step: &Step) -> Result<(), Fault> {
+pub async fn quarantine_if_behind_note(step: &Step) -> Result<(), Fault> {
     let sound = step.judge(Heard::sound).without(Replica::Incoming);
-    if sound.len() != 2 || !step.judge(Heard::damaged).without(Replica::Incoming).is_empty() {
+    if sound.len() != 2 {
         return Ok(());
     }
     commit_note::read(step, sound).await?;
     let behind = || step.heard().behind_its_note(commit_note::seen(step));
     if behind().is_some() {
-        // The slots may only have been read too early.
+        // The state may be behind a flipped bit.
+        Box::pin(restore(step)).await?;
+        // The slots may only have been read too early, and so may any that is still on its way.
+        step.hear(sound).await;
         step.ask(sound);
         step.hear(sound).await;
         (step.reachable() & step.judge(Heard::sound)).includes(sound).then_some(()).ok_or(Fault::Silent)?;
+        Box::pin(erase_false_notes(step)).await?;
     }
     match behind() {
         Some(replica) => quarantine(step, replica).await,
@@ -174,6 +186,7 @@ pub async fn repair(step: &Step) -> Result<bool, Fault> {
         if damaged.is_empty() {
             return Ok(false);
         }
+        quarantine_if_behind_note(step).await?;
         let is_whole = has_whole_state(step).await;
         let has_found_more = step.heard().damaged() != damaged;
         if !has_found_more {

@@ -75,6 +75,22 @@ impl Stage {
         self.pool.plan.location_hint(site.expect("it has a replica").1.array, self.bucket.index)
     }
 
+    /// Every call is refused, until a salvage serves what is left.
+    async fn refuses_until_salvaged(&self) -> Result<(), String> {
+        let (pool, until) = (&self.pool, self.pool.world.now() + ms(3000));
+        while pool.world.now() < until {
+            for call in [GET, INCREMENT] {
+                let outcome = pool.workload.call(&self.other, call).await;
+                require(matches!(outcome, Outcome::NotDone(_)), &format!("a call ended as {outcome:?}"))?;
+            }
+        }
+        all_active(pool).await?;
+        super::salvage::salvage(pool, self.bucket).await?;
+        // Past the history, for the key goes back in time.
+        let get = async || self.other.server.get(&pool.workload.name(0)).await.map_err(|it| it.to_string());
+        require(pool.eventually(ms(1000), get).await?.is_some(), "the salvaged key is absent")
+    }
+
     /// The history judges the answers.
     async fn forgets_and_calls(&self, forgetful: usize, late: usize, call: Request) -> Result<(), String> {
         self.forget(forgetful);
@@ -215,6 +231,93 @@ fn no_replica_is_rebuilt_from_a_slot_that_has_gone_back() {
     }
 }
 
+/// The map then has only two replicas, and a step hears them all.
+#[test]
+fn a_slot_that_has_gone_back_is_not_served_when_the_other_holder_comes_back_empty() {
+    for [lagging, forgetful, emptied] in CASTS {
+        Stage::play(async move |stage| {
+            let pool = &stage.pool;
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            stage.forget(forgetful);
+            roll_back(pool, &stage.boxes[emptied], empty_disk(pool));
+            stage.boxes[emptied].boot(&pool.world);
+            let mender = start_dogged_mender(pool, |_| ());
+            let given_up = upon(pool, move |pool, _, _| {
+                let shows = |it: &Rc<ModelBox>| {
+                    pool.map_on(it).is_some_and(|map| map.partitions[0].membership.active().len() == 2)
+                };
+                let strikes = pool.network.boxes.iter().filter(|it| shows(it)).count() >= 2;
+                strikes.then(|| mender.process.pause_until(pool.world.now() + ms(1500))).is_some()
+            });
+            given_up.await?;
+            stage.refuses_until_salvaged().await
+        });
+    }
+}
+
+#[test]
+fn no_repair_builds_on_a_slot_that_has_gone_back() {
+    for ([lagging, forgetful, damaged], puts) in CASTS.into_iter().flat_map(|it| [(it, 2), (it, 1)]) {
+        Stage::play(async move |stage| {
+            let pool = &stage.pool;
+            for _ in 0..puts {
+                done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            }
+            stage.forget(forgetful);
+            wipe_slot(pool, &stage.boxes[damaged], stage.bucket);
+            start_dogged_mender(pool, |_| ());
+            stage.refuses_until_salvaged().await
+        });
+    }
+}
+
+/// The disk is old by a write of another bucket.
+#[test]
+fn an_old_disk_is_kept_if_it_has_what_a_slot_has_forgotten() {
+    Stage::play(async move |stage| {
+        let (pool, old) = (&stage.pool, &stage.boxes[1]);
+        done(stage.while_late(2, put(pool, &stage.writer, 0)).await)?;
+        let (image, address) = (image_of(old), slot_on(pool, old, stage.bucket));
+        let head = old.word(address);
+        let is_elsewhere = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0 != stage.bucket;
+        let name = (0..).map(|it| format!("other{it}")).find(is_elsewhere).expect("endless");
+        stage.while_late(2, stage.writer.server.put(name, "x")).await.map_err(|it| it.to_string())?;
+        stage.forget(0);
+        roll_back(pool, old, image);
+        old.boot(&pool.world);
+        start_dogged_mender(pool, |_| ());
+        pool.world.sleep(ms(5000)).await;
+        require(old.word(address) == head, "the last copy of a write is erased")
+    });
+}
+
+#[test]
+fn a_replica_that_has_moved_or_been_rebuilt_has_the_note() {
+    for ([lagging, replaced, _], is_lost) in CASTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        Stage::play_among(4, async move |mut stage| {
+            let (pool, bucket) = (&stage.pool.clone(), stage.bucket);
+            // Its scrub would raise the replica that lags, but rests after one pass.
+            start_dogged_mender(pool, |config| config.rebuild_after = ms(1000));
+            pool.world.sleep(ms(3000)).await;
+            let spare = pool.network.boxes[idle_box(&pool.map().ok_or("no map")?)?].clone();
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            let old = std::mem::replace(&mut stage.boxes[replaced], spare.clone());
+            if is_lost {
+                old.lose_power(&pool.world)
+            } else {
+                drain(pool, &old).await?
+            }
+            await_map(pool, "nothing moves", |map| is_all_active(map) && has_replica(map, &spare)).await?;
+            let rank = |index: usize| header_on(pool, &stage.boxes[index], bucket).map(|it| it.state.rank);
+            let held = rank(replaced).ok_or("no header")?;
+            let generation = pool.map().ok_or("no map")?.group(bucket).generation();
+            let word = CommitNote(spare.word(stage.note_address(replaced)));
+            let note = word.decode(&pool.plan.geometry, bucket, generation, held);
+            require(rank(lagging) == Some(held) || note.rank == held, "a holder has no note")
+        });
+    }
+}
+
 #[test]
 fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
     Stage::play(async move |stage| {
@@ -239,4 +342,53 @@ fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
         }
         Ok(())
     });
+}
+
+/// Regions may hold the bare checksum of an earlier rank in place of a note. The pool's seed is one under which that passes.
+fn play_bare_checksum(is_rebuilt: bool) {
+    let bucket = Bucket { index: 5, ..Bucket::default() };
+    let top = protocol::Rank { seq: 3, ..Default::default() };
+    let word = move |geometry| CommitNote::bare_checksum(&geometry, bucket, protocol::Rank { seq: 1, ..top });
+    let found = std::cell::OnceCell::new();
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 4, 1);
+        let passes = |&seed: &u64| {
+            let geometry = layout::Geometry { seed, ..recipe.geometry };
+            word(geometry).decode(&geometry, bucket, top.generation(), top).rank.view.number > 2
+        };
+        let seed = *found.get_or_init(|| (0..).find(passes).expect("endless"));
+        (recipe.geometry.seed, recipe.age) = (seed, None);
+    };
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        let is_here = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0 == bucket;
+        let name = (0..).map(|it| format!("old{it}")).find(is_here).expect("endless");
+        let put = async || caller.server.put(name.clone(), "x").await.map_err(|it| it.to_string());
+        kill_all(pool, Role::Mender);
+        for _ in 0..top.seq {
+            put().await?;
+            pool.world.sleep(ms(100)).await;
+        }
+        let [noted, lost] = [Replica::A, Replica::B].map(|it| box_of(pool, bucket, it));
+        let site = pool.map().and_then(|map| map.partitions[0].site(Replica::A)).ok_or("no site")?;
+        let address = pool.plan.location_hint(site.array, bucket.index);
+        noted.store(address, &word(pool.plan.geometry).0.to_le_bytes());
+        lost.lose_power(&pool.world);
+        start_dogged_mender(pool, |config| config.rebuild_after = ms(if is_rebuilt { 200 } else { 60_000 }));
+        if is_rebuilt {
+            await_map(pool, "nothing is rebuilt", |map| is_all_active(map) && !has_replica(map, &lost))
+                .await?;
+        }
+        pool.world.sleep(ms(3000)).await;
+        put().await
+    });
+}
+
+#[test]
+fn a_bare_checksum_that_passes_for_a_note_closes_no_key_while_a_box_is_out() {
+    play_bare_checksum(false);
+}
+
+#[test]
+fn a_bare_checksum_that_passes_for_a_note_costs_no_bucket_in_a_rebuild() {
+    play_bare_checksum(true);
 }
