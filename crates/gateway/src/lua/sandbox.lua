@@ -1,6 +1,6 @@
 -- Builds the only globals that a script can see. Returns them, a function that runs a script among them, and one that
 -- lets go of its arguments. A run returns true and the script's result, or false, the text of its error, its place if it
--- has one, and whether it is an error of rule 3.
+-- has one, and whether Redis or Valkey might not have raised it.
 --
 -- Four rules keep a script in its bounds, and keep it from storing what it would not store in Redis:
 --
@@ -24,6 +24,9 @@ local function refuse(text)
   refusal = text
   error(text, 0)
 end
+
+-- The script has seen that something is absent which Valkey has. If it fails, that may be why.
+local has_missed
 
 -- Arguments, as a function in C takes them.
 
@@ -74,8 +77,17 @@ local function freeze(contents)
   return proxy
 end
 
--- What this returns must never reach a script.
+-- By the contents of a library: the names that it lacks, and for each what a look at it does.
+local lacks = {}
+
+local function look_at(library, name)
+  local on_look = lacks[library] and lacks[library][name]
+  if on_look then on_look(name) end
+end
+
+-- For a walk through a table. What this returns must never reach a script.
 local function contents(subject)
+  has_missed = has_missed or lacks[frozen[subject]] ~= nil
   return frozen[subject] or subject
 end
 host.contents = contents
@@ -340,19 +352,24 @@ end
 
 local globals = pick(_G, "_VERSION assert ipairs rawequal select tonumber tostring type")
 
--- Redis has these globals, so a script must not learn that they are absent.
-local LACKING = {}
-for name in ("__redis__err__handler collectgarbage coroutine gcinfo getfenv load loadstring newproxy os setfenv struct"):gmatch("%S+") do
-  LACKING[name] = true
-end
-
 local function nonexistent(name)
   return "Script attempted to access nonexistent global variable '" .. tostring(name) .. "'"
 end
 
-local function refuse_lacking(name)
-  if LACKING[name] then refuse(nonexistent(name)) end
+local function lack(library, names, on_look)
+  lacks[library] = {}
+  for name in names:gmatch("%S+") do lacks[library][name] = on_look end
+  setmetatable(library, { __index = look_at })
 end
+
+-- Redis or Valkey has these, so a script must not go on as if they were absent.
+lack(globals, [[__redis__err__handler __server__err__handler collectgarbage coroutine gcinfo getfenv load loadstring
+  newproxy os setfenv struct]], function(name) refuse(nonexistent(name)) end)
+lack(libraries.cmsgpack, "_COPYRIGHT _DESCRIPTION", function(name)
+  refuse("Passive Pool's scripts have no cmsgpack." .. name)
+end)
+-- These are nil in Redis too, and scripts ask for them to tell it from Valkey.
+lack(redis, "SERVER_NAME VALKEY_VERSION VALKEY_VERSION_NUM", function() has_missed = true end)
 
 -- As in Redis, a command's error is caught as its text.
 local function as_text(succeeded, ...)
@@ -386,8 +403,8 @@ function globals.setmetatable(...)
 end
 function globals.rawget(...)
   local subject, key = ...
-  if subject == globals._G then refuse_lacking(key) end
-  return rawget(contents(table_at_first(...)), select(2, ...))
+  look_at(frozen[subject], key)
+  return rawget(frozen[subject] or table_at_first(...), select(2, ...))
 end
 function globals.next(...) return next(contents(table_at_first(...)), select(2, ...)) end
 function globals.pairs(...)
@@ -481,7 +498,7 @@ globals._G = freeze(globals)
 
 setmetatable(globals, {
   __index = host.framed(function(_, name)
-    refuse_lacking(name)
+    look_at(globals, name)
     if type(name) ~= "string" and type(name) ~= "number" then
       error("Second argument to luaProtectedTableError must be a string or number")
     end
@@ -542,12 +559,12 @@ local function finish(succeeded, result)
   if not refusal then text, named_place = describe(result) end
   -- The error's metamethods may have been refused something, too.
   if refusal then text, named_place = describe_refusal() end
-  return false, text, named_place, refusal ~= nil
+  return false, text, named_place, refusal ~= nil or has_missed
 end
 
 local function run(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
-  refusal, place, own_text, host.random_state = nil, nil, nil, nil
+  refusal, has_missed, place, own_text, host.random_state = nil, false, nil, nil, nil
   return finish(xpcall(script, note_place))
 end
 

@@ -382,3 +382,30 @@ fn random_patterns_match_the_same_fields_as_in_valkey() {
         assert_eq!(got, expected, "{command}");
     }
 }
+
+#[test]
+fn a_script_that_misses_anything_of_valkeys_fails_its_whole_transaction() {
+    let Some((mut pool, reference)) = start() else { return };
+    let list = "local all = {} for name, value in pairs(_G) do all[#all + 1] = '_G ' .. name \
+        for field in pairs(type(value) == 'table' and value or {}) do all[#all + 1] = name .. ' ' .. field end end \
+        return {ok = table.concat(all, ',')}";
+    let mut valkey = Wire::connect(&reference);
+    valkey.send(&encode(&["EVAL", list, "0"])).unwrap();
+    let names = valkey.reply();
+    assert!(names.contains(",cmsgpack pack"), "{names}");
+    let mut ours = Redis::connect(&spawn_gateway(&mut pool, &["--timeout-ms", "80000"]));
+    for (library, name) in names[1..].split(',').map(|pair| pair.split_once(' ').unwrap()) {
+        for script in [
+            format!("assert({library}.{name})"),
+            format!("assert(rawget({library}, '{name}'))"),
+            format!("for name in pairs({library}) do if name == '{name}' then return end end error()"),
+        ] {
+            ours.call(&["MULTI"]);
+            ours.call(&["EVAL", &script, "0"]);
+            if let Reply::Array(replies) = ours.call(&["EXEC"]) {
+                assert!(!replies[0].is_error(""), "EXEC goes on past {script}: {replies:?}");
+            }
+        }
+    }
+    assert_eq!(ours.call(&["EVAL", "return redis.SERVER_NAME or 'redis'", "0"]), Reply::text("redis"));
+}
