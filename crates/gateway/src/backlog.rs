@@ -13,6 +13,7 @@ use bytes::Bytes;
 
 use crate::reply::Reply;
 use crate::request::is_of_skipped_watch;
+use crate::script_cache::keep_source;
 use crate::words::lowercase;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -52,7 +53,9 @@ pub struct Refused {
 }
 
 impl Refused {
+    /// Of its words, only the first three matter.
     pub fn add(&mut self, sent: Result<&[Bytes], &Reply>) {
+        sent.into_iter().for_each(keep_source);
         match sent.map(|words| lowercase(&words[0])).as_deref() {
             Ok(b"exec" | b"discard") => {
                 *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
@@ -130,7 +133,7 @@ impl Backlog {
 
     /// Refuses all its commands, behind `earlier` ones.
     pub fn refuse_all(&mut self, mut earlier: Refused) {
-        while let Some((sent, _)) = self.pop_words(1) {
+        while let Some((sent, _)) = self.pop_words(3) {
             earlier.add(sent.as_deref());
         }
         earlier.extend(std::mem::take(&mut self.refused));

@@ -75,6 +75,10 @@ impl Reply {
         Reply::Error(text.replace(['\r', '\n'], " ").into())
     }
 
+    pub fn is_wrong_arity(&self) -> bool {
+        matches!(self, Reply::Error(text) if text.starts_with("ERR wrong number of arguments"))
+    }
+
     pub fn wrong_arity(name: &str) -> Reply {
         Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
     }

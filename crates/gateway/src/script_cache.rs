@@ -92,6 +92,20 @@ impl Cache {
     }
 }
 
+/// Remembers the source in a command that is refused, though Redis would have run it. Its client may send only the digest
+/// from here on.
+pub fn keep_source(words: &[Bytes]) {
+    let is = |word: &Bytes, name: &str| word.eq_ignore_ascii_case(name.as_bytes());
+    let source = match words {
+        [name, source, ..] if is(name, "eval") || is(name, "eval_ro") => source,
+        [name, action, source] if is(name, "script") && is(action, "load") => source,
+        _ => return,
+    };
+    let mut cache = CacheDraft::default();
+    cache.remember(&Script::new(source).into());
+    cache.commit();
+}
+
 pub fn count() -> usize {
     CACHE.read().expect(NO_PANICS).scripts.len()
 }

@@ -79,6 +79,11 @@ fn a_transaction_with_a_refused_command_is_aborted() {
 }
 
 #[test]
+fn a_script_that_is_refused_for_want_of_room_stays_known() {
+    after_refusals(&["EVAL 'return 1' 0"], "EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0 => :1");
+}
+
+#[test]
 fn a_transaction_after_a_refused_watch_does_not_run() {
     after_refusals(&["WATCH a"], "MULTI => +OK \n INCR a => +QUEUED \n EXEC => *-1 \n EXISTS a => :0");
 }

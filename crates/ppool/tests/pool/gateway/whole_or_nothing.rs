@@ -113,15 +113,23 @@ fn a_transaction_that_only_redis_would_have_run_leaves_its_scripts_known() {
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the script is forgotten: -NOSCRIPT")]
 fn a_transaction_that_only_redis_would_have_queued_leaves_its_scripts_known() {
     let (_pool, mut wire) = start(&[]);
     let again = format!("EVALSHA {} 1 a", digest(&mut wire, ADD));
-    exec(&mut wire, &[&format!("EVAL {ADD} 1 a"), "PUBLISH news 1"]);
-    let reply = exec(&mut wire, &[&again]);
-    assert!(reply == "*1 :1", "the script is forgotten: {reply}");
+    let first = format!("EVAL {ADD} 1 a");
+    let watch_too_many = format!("WATCH{}", String::from_iter((0..257).map(|key| format!(" {key}"))));
+    for (before, commands) in [
+        ("PING", &[&first, "PUBLISH news 1"][..]),
+        ("PING", &["PUBLISH news 1", &first]),
+        ("PING", &[&["PING"; 4096][..], &[&first]].concat()),
+        (&watch_too_many, &[&first]),
+    ] {
+        wire.pipeline(&["SCRIPT FLUSH", "DEL a", before]);
+        exec(&mut wire, commands);
+        let reply = exec(&mut wire, &[&again]);
+        assert!(reply == "*1 :1", "the script is forgotten: {reply}");
+    }
 }
 
 #[test]
