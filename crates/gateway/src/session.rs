@@ -24,7 +24,9 @@ impl Session {
     pub fn new(store: Store, registration: Registration) -> Session {
         let cluster = store.worker.shared.cluster.as_ref();
         Session {
-            known_map: cluster.map(|cluster| KnownMap::new(&cluster.map())).unwrap_or_default(),
+            known_map: cluster
+                .map(|cluster| cluster.map_known_at(&registration.client.address))
+                .unwrap_or_default(),
             authenticated: store.worker.shared.password.is_none(),
             is_from_lobby: true,
             store,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use client::HashSlot;
 
-use super::slot_map::{Card, SlotMap};
+use super::origins::Suspicion;
+use super::slot_map::SlotMap;
 
 /// No fewer calls in a row will do, on no fewer hash slots.
 const CALLS_MIN: usize = 16;
@@ -24,6 +25,8 @@ const USUAL_PART_GIVEN: f64 = 1.0 / 3.0;
 pub struct KnownMap {
     /// `None` unless this gateway is in a cluster.
     map: Option<Arc<SlotMap>>,
+    /// Present if the connection was opened under that map, but its client may have an older one.
+    pub(super) suspicion: Option<Suspicion>,
     streak: Option<Box<Streak>>,
 }
 
@@ -37,20 +40,25 @@ struct Streak {
 
 impl KnownMap {
     pub fn new(map: &Arc<SlotMap>) -> KnownMap {
-        KnownMap { map: Some(map.clone()), streak: None }
+        KnownMap { map: Some(map.clone()), suspicion: None, streak: None }
     }
 
     pub fn is(&self, map: &SlotMap) -> bool {
-        self.map.as_ref().is_some_and(|known| known.changes() == map.changes())
+        self.oldest().is_some_and(|known| known.changes() == map.changes())
+    }
+
+    fn oldest(&self) -> Option<&Arc<SlotMap>> {
+        self.suspicion.as_ref().filter(|it| !it.is_lifted()).map(|it| &it.map).or(self.map.as_ref())
     }
 
     /// The client has named a key of this hash slot.
     pub fn note_call(&mut self, map: &Arc<SlotMap>, slot: HashSlot) {
         let changes = map.changes();
-        let Some(known) = self.map.as_ref().filter(|known| known.changes() != changes) else { return };
+        let Some(known) = self.oldest().filter(|known| known.changes() != changes).cloned() else { return };
         self.streak.take_if(|streak| streak.changes != changes);
-        let begin =
-            || Streak { changes, slots_wanted: slots_wanted(known, map), calls: 0, slots: Vec::new() }.into();
+        let begin = || {
+            Streak { changes, slots_wanted: slots_wanted(&known, map), calls: 0, slots: Vec::new() }.into()
+        };
         let streak = self.streak.get_or_insert_with(begin);
         if !map.own_share().slots().contains(&slot.index()) {
             streak.calls = 0;
@@ -69,12 +77,10 @@ impl KnownMap {
 /// The less of its old share this gateway has given to gateways that `known` lacks, the longer a client can miss that part.
 fn slots_wanted(known: &SlotMap, map: &SlotMap) -> usize {
     let old = known.own_share().slots();
-    let is_known =
-        |card: &Card| known.gateways().any(|(it, run)| it.address() == card.address() && !run.is_empty());
     let parts =
         map.gateways().map(|(card, run)| (card, (run.start.max(old.start)..run.end.min(old.end)).len()));
     let given: usize =
-        parts.filter(|&(card, count)| count > 0 && !is_known(card)).map(|(_, count)| count).sum();
+        parts.filter(|&(card, count)| count > 0 && !known.lists(card)).map(|(_, count)| count).sum();
     let part_given = (given > 0).then(|| given as f64 / old.len() as f64);
     // The client may have fetched a map in between, over another connection.
     let part_given_since = (map.changes() > known.changes() + 1).then_some(USUAL_PART_GIVEN);
@@ -86,6 +92,7 @@ fn slots_wanted(known: &SlotMap, map: &SlotMap) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cluster::slot_map::Card;
 
     /// The maps that the first gateway has in turn. Each is given by its gateways' numbers of threads.
     fn maps<const N: usize>(clusters: [&[u16]; N]) -> [Arc<SlotMap>; N] {

@@ -6,7 +6,8 @@
 //!
 //! - while the gateways' maps differ;
 //! - during the **overlap** after a change, which lasts until the scans from before it have ended, and a minute more;
-//! - on a connection from before a change, until its client has [shown](super::known_map) that it knows the new map.
+//! - on a connection from before a change, or from an [origin](super::origins) that may hold an old list, until its client
+//!   has [shown](super::known_map) that it knows the new map.
 //!
 //! Two gateways that see each other thus never list shares by two maps within one overlap. A scan keeps the share that
 //! it began with.
@@ -19,7 +20,7 @@ use super::slot_map::{Card, SlotMap};
 
 /// The longest that a client may pause between taking the list and its first page, or between two pages.
 const OVERLAP: Duration = Duration::from_secs(60);
-const OVERLAP_BEATS: u32 = (OVERLAP.as_millis() / Roster::<Card>::BEAT.as_millis()) as u32;
+pub const OVERLAP_BEATS: u32 = (OVERLAP.as_millis() / Roster::<Card>::BEAT.as_millis()) as u32;
 
 /// A gateway's part in the overlap. It lasts for all while it lasts for one.
 #[derive(Default)]

@@ -7,6 +7,7 @@
 
 mod known_map;
 mod listing;
+mod origins;
 mod slot_map;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,6 +19,7 @@ use fabric::{Host, Time};
 
 pub use self::known_map::KnownMap;
 use self::listing::Overlap;
+use self::origins::{NEWS_BEATS, Origins, origin_of};
 pub use self::slot_map::{Card, SlotMap};
 use crate::reply::Reply;
 
@@ -47,11 +49,13 @@ struct State {
     map_for_clients: Arc<SlotMap>,
     beats_cut_off: u32,
     overlap: Overlap,
+    origins: Origins,
 }
 
 impl State {
     fn follow(&mut self, map: Arc<SlotMap>) {
         self.overlap.follow(&self.map, &map);
+        self.origins.follow(&self.map, &map);
         self.beats_cut_off = if map.is_cut_off(map.own()) { self.beats_cut_off.saturating_add(1) } else { 0 };
         if !(1..=BEATS_UNTIL_TOLD).contains(&self.beats_cut_off) {
             self.map_for_clients = map.clone();
@@ -64,8 +68,8 @@ impl Cluster {
     /// Until it has found the others, a gateway has every hash slot.
     pub fn new(host: String, port: u16, threads: u16) -> Cluster {
         let map = Arc::new(SlotMap::new(Card { host, port, threads, ..Card::default() }, []));
-        let state =
-            State { map_for_clients: map.clone(), map, beats_cut_off: 0, overlap: Overlap::default() };
+        let (overlap, origins) = Default::default();
+        let state = State { map_for_clients: map.clone(), map, beats_cut_off: 0, overlap, origins };
         Cluster { state: Mutex::new(state) }
     }
 
@@ -77,11 +81,20 @@ impl Cluster {
         self.state().map.clone()
     }
 
-    /// The map to tell a client of.
-    pub fn map_for_client(&self) -> Arc<SlotMap> {
-        let mut state = self.state();
-        state.overlap.note_client();
-        state.map_for_clients.clone()
+    /// The map to tell the client at `peer` of.
+    pub fn map_for_client(&self, peer: &str) -> Arc<SlotMap> {
+        let State { map_for_clients, overlap, origins, .. } = &mut *self.state();
+        overlap.note_client();
+        origins.tell(origin_of(peer), map_for_clients);
+        map_for_clients.clone()
+    }
+
+    /// What the client of a new connection from `peer` is taken to know.
+    pub fn map_known_at(&self, peer: &str) -> KnownMap {
+        let State { map, origins, .. } = &*self.state();
+        let mut known = KnownMap::new(map);
+        known.suspicion = origins.suspect(origin_of(peer), map);
+        known
     }
 
     /// Whether a listing on a new connection is of this gateway's share.
@@ -91,7 +104,12 @@ impl Cluster {
     }
 
     /// What a listing is of that begins at this moment. See [`listing`].
-    pub fn share_to_list(&self, known: &KnownMap) -> Share {
+    pub async fn share_to_list(&self, host: &(dyn Host + 'static), known: &KnownMap) -> Share {
+        for _ in 0..=NEWS_BEATS {
+            if known.suspicion.as_ref().is_some_and(|it| self.state().origins.may_lift(it)) {
+                host.sleep(Roster::<Card>::BEAT).await;
+            }
+        }
         let State { map, overlap, .. } = &mut *self.state();
         overlap.note_client();
         if overlap.is_over(map) && known.is(map) { map.own_share() } else { Share::ALL }
@@ -119,6 +137,7 @@ impl Cluster {
             beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
             card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
             self.state().overlap.show(&mut card);
+            self.state().origins.show(&mut card);
             let others: Option<Vec<Card>> = match roster.beat(&card).await {
                 Some(others) => Some(others.into_iter().cloned().collect()),
                 // It reaches no box. Its clients can do no worse with the gateways that it last knew.

@@ -8,6 +8,9 @@ use client::internal::Share;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
+/// A hash of the address that a client comes from.
+pub type Origin = u16;
+
 /// What a gateway tells the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Card {
@@ -22,6 +25,8 @@ pub struct Card {
     pub overlaps: bool,
     /// How many partitions it cannot serve. If another gateway has fewer, it is **cut off**, and gets no hash slots.
     pub partitions_out: u32,
+    /// The [origins](super::origins) that it has just told of that map.
+    pub told: Vec<Origin>,
 }
 
 impl Card {
@@ -49,6 +54,7 @@ pub struct SlotMap {
     digest: u64,
     /// How often this gateway's map has changed. A digest comes back when a gateway does.
     changes: u64,
+    joins: u64,
     /// By hash slot: the index of the gateway that clients are sent to, if any.
     redirects: Vec<Option<u8>>,
 }
@@ -64,7 +70,16 @@ impl SlotMap {
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
-        SlotMap { cards, starts, own_index, partitions_out, digest, changes: 0, redirects: Vec::new() }
+        SlotMap {
+            cards,
+            starts,
+            own_index,
+            partitions_out,
+            digest,
+            changes: 0,
+            joins: 0,
+            redirects: Vec::new(),
+        }
     }
 
     pub fn own(&self) -> &Card {
@@ -100,6 +115,16 @@ impl SlotMap {
         self.changes
     }
 
+    /// How many of those changes gave hash slots to a gateway that had none. A list from before one lacks that gateway.
+    pub fn joins(&self) -> u64 {
+        self.joins
+    }
+
+    /// Whether the gateway at the address of `card` has hash slots.
+    pub fn lists(&self, card: &Card) -> bool {
+        self.gateways().any(|(it, run)| it.address() == card.address() && !run.is_empty())
+    }
+
     /// Whether all other gateways have shown that they go by this map.
     pub fn is_agreed(&self) -> bool {
         self.others().all(|card| card.map_digest == self.digest)
@@ -127,6 +152,9 @@ impl SlotMap {
         }
         self.redirects = redirects;
         self.changes = previous.changes + u64::from(self.digest != previous.digest);
+        let is_new = |card| self.lists(card) && !previous.lists(card);
+        self.joins =
+            previous.joins + u64::from(self.digest != previous.digest && self.cards.iter().any(is_new));
         self
     }
 

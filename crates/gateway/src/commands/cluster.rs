@@ -30,7 +30,7 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
         (b"shards", []) => Ok(Reply::Array(serving(&*tell(session)?).map(describe_shard).collect())),
         (b"nodes", []) => {
             // Programs ask for this too, and their library then keeps its old map.
-            let map = cluster.map_for_client();
+            let map = cluster.map_for_client(&session.client().address);
             Ok(Reply::Text(map.gateways().map(|gateway| describe_node(&map, gateway)).collect()))
         }
         (b"info", []) => Ok(Reply::Text(describe_cluster(cluster))),
@@ -50,7 +50,7 @@ fn tell(session: &mut Session) -> Result<Arc<SlotMap>, Reply> {
     if worker.server.get().is_none() && worker.now() > worker.started_at + worker.timeout {
         return Err(CLUSTER_DOWN);
     }
-    let map = cluster.map_for_client();
+    let map = cluster.map_for_client(&session.client().address);
     session.known_map = KnownMap::new(&map);
     Ok(map)
 }

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::{join, join_all};
@@ -87,6 +88,10 @@ impl Cluster {
             }
             pause().await;
         }
+    }
+
+    async fn keys_of(&self, gateways: Range<usize>) -> Vec<String> {
+        join_all(gateways.map(async |index| self.ask(index, "KEYS *").await.unwrap())).await.concat()
     }
 
     async fn expect_each_key_once(&self) -> Result<(), String> {
@@ -278,9 +283,31 @@ fn a_client_that_took_its_list_while_a_gateway_was_down_misses_no_key() {
     });
 }
 
-/// docs/known-issues.md. A new connection does not show how old its client's list of gateways is.
+/// docs/known-issues.md. Its connections look just like those of the other program.
 #[test]
 #[should_panic(expected = "keys are missed")]
+fn a_client_with_an_old_list_misses_no_key_though_another_at_its_address_has_just_fetched_the_map() {
+    play(0, async |cluster| {
+        cluster.start(3);
+        cluster.pause(OVERLAP_MS + 5000).await;
+        cluster.gateways_told_by(0).await.unwrap();
+        expect_all(&cluster.keys_of(0..3).await)
+    });
+}
+
+#[test]
+fn an_old_list_is_reckoned_with_long_after_its_address_has_fetched_a_new_one_from_another_gateway() {
+    play(0, async |cluster| {
+        cluster.start(3);
+        cluster.pause(OVERLAP_MS + 5000).await;
+        cluster.gateways_told_by(3).await.unwrap();
+        assert_eq!(cluster.keys_of(0..4).await.len(), KEYS, "keys repeat for the new list");
+        cluster.pause(OVERLAP_MS).await;
+        expect_all(&cluster.keys_of(0..3).await)
+    });
+}
+
+#[test]
 fn a_client_that_connects_anew_with_a_list_from_over_a_minute_ago_misses_no_key() {
     play(0, async |cluster| {
         let listed = BTreeSet::from_iter(cluster.gateways_told_by(0).await.unwrap());
