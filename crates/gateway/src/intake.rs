@@ -131,16 +131,24 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.backlog.mark_overdue();
     }
 
-    /// So is all that comes until the next lull. What has come must have been marked.
+    /// So is all that comes until the connection has caught up. What has come must have been marked.
     pub fn stay_overdue(&mut self) {
         self.overdue_bytes = u64::MAX;
+    }
+
+    pub fn stays_overdue(&self) -> bool {
+        self.overdue_bytes == u64::MAX
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.overdue_bytes = self.overdue_bytes.min(self.input.received_bytes);
     }
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
         (self.wanted_bytes, self.busy_since, self.heard_at) = (0, None, None);
         let received_bytes = self.input.received_bytes;
-        self.overdue_bytes = self.overdue_bytes.min(received_bytes);
+        self.note_caught_up();
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
             let (now, follows_write) = (self.worker.recently(), self.may_pipeline_have_written());
             self.lulls = [self.lulls[1], Lull { since: now, until: now, received_bytes, follows_write }];

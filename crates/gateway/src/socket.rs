@@ -4,6 +4,7 @@
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::connection::Delivery;
 use crate::shared::Seat;
@@ -14,6 +15,18 @@ pub struct Place {
     pub _seat: Seat,
     /// Counts it among its thread's connections.
     pub _load: Arc<()>,
+}
+
+/// How long ago the last bytes came, or else the connection. Zero if the kernel does not say.
+pub fn silent_for(socket: RawFd) -> Duration {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` has only integers, and the call writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut length);
+        info
+    };
+    Duration::from_millis(info.tcpi_last_data_recv.into())
 }
 
 impl Delivery for Place {

@@ -86,6 +86,10 @@ impl Tasks {
         self.all.borrow().is_empty()
     }
 
+    pub fn count(&self) -> usize {
+        self.all.borrow().len()
+    }
+
     pub fn wake_all(&self) {
         self.all.borrow().values().for_each(|task| task.wake());
     }

@@ -80,9 +80,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.intake.input.only_watches = false;
         self.read_clock().await?;
         self.admission.placed_at = self.now;
-        if self.session.store.worker.has_resumed_after(self.admission.joined_at) {
-            self.mark_overdue();
-        }
         let ticket = self.admission.ticket.as_ref().expect("it has joined");
         if ticket.has_place() || self.now < self.wait_ends_at() {
             return Ok(());

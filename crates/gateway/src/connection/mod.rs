@@ -48,6 +48,8 @@ const FULL_SOCKET_BYTES_MIN: u64 = 16 << 10;
 const REFILL_TIME: Duration = Duration::from_millis(250);
 /// The thread polls its sockets before any sleep ends.
 const POLL_PAUSE: Duration = Duration::from_micros(100);
+/// One poll shows at least so many of the sockets that are ready.
+const SOCKETS_PER_POLL: usize = 512;
 
 struct Connection<R, W> {
     intake: Intake<R>,
@@ -59,6 +61,8 @@ struct Connection<R, W> {
     now: Time,
     written_at: Time,
     may_await_close_at: Time,
+    /// What waited through any pause before this has been marked overdue.
+    reviewed_at: Time,
     /// When the client was last seen to take replies or to have none waiting, and what had been written by then.
     taken: (Time, u64),
     /// Since the last turn.
@@ -78,6 +82,8 @@ pub async fn serve(
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(stream);
     let now = session.store.worker.now();
+    // The first commands may have waited in the lobby, or through a pause in the listener's queue.
+    let has_waited_long = waited >= session.store.worker.timeout / 4;
     let mut connection = Connection {
         intake: Intake::new(
             Input::new(reader, unanswered, session.store.worker.budget.clone()),
@@ -89,6 +95,7 @@ pub async fn serve(
         now,
         written_at: now,
         may_await_close_at: now,
+        reviewed_at: if has_waited_long { now.saturating_sub(waited) } else { now },
         taken: (now, 0),
         waited_for_room: Duration::ZERO,
         stop: None,
@@ -96,7 +103,6 @@ pub async fn serve(
         refusal: TOO_FAR_AHEAD,
         session,
     };
-    // The first commands may have waited in the lobby, or through a pause in the listener's queue.
     let worker = &connection.session.store.worker;
     if waited >= worker.timeout * 3 / 4
         || worker.has_resumed_after(now.saturating_sub(waited + worker.timeout))
@@ -113,6 +119,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
             self.make_room().await?;
+            if self.session.store.worker.has_resumed_after(self.reviewed_at) {
+                Box::pin(self.review_backlog(false)).await?;
+            } else if self.intake.stays_overdue() {
+                Box::pin(self.catch_up()).await?;
+            }
             if let Some(stopping_for) = self.session.store.worker.stopping_for() {
                 Box::pin(self.follow_stop(stopping_for)).await?;
             }
@@ -267,10 +278,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let Store { worker, task, account, .. } = &self.session.store;
         task.is_busy.set(writing);
         let (has_seen_stop, look_again_at) = (self.stop.is_some(), worker.recently() + LOOK_AGAIN_AFTER);
-        // The thread's tick wakes every connection that is busy, and all those of a gateway that is stopping.
+        // The thread's tick wakes every connection that is busy, and all after a pause or at a stop.
         let must_look_again = || {
             let is_stopping = worker.shared.is_stopping() && !self.session.quitting;
             (is_stopping && !has_seen_stop)
+                || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
@@ -295,7 +307,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     async fn read_clock(&mut self) -> io::Result<()> {
         let worker = &self.session.store.worker;
         self.now = worker.now();
-        if worker.has_resumed_after(self.now.saturating_sub(worker.timeout)) {
+        if worker.has_resumed_after(self.now.saturating_sub(worker.timeout).min(self.reviewed_at)) {
             Box::pin(self.look_for_close()).await?;
         }
         Ok(())
@@ -308,14 +320,21 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     /// After a long wait, reads what came meanwhile. All of that, and all that waits in the pipeline, is overdue
-    /// if the connection was `held_up` by a failure, or if the client has left. After a pause it may have left unseen, if
-    /// the input breaks off amid a request: its close would be behind the rest.
+    /// if the connection was `held_up` by a failure or by a pause, or if the client has left. If after a pause the input
+    /// breaks off amid a request, more of what has waited is still on its way.
     async fn review_backlog(&mut self, held_up: bool) -> io::Result<()> {
-        let was_paused =
-            self.session.store.worker.has_resumed_after(self.now.saturating_sub(2 * REFILL_TIME));
+        let worker = &self.session.store.worker;
+        self.now = worker.now();
+        let ends_pause = worker.has_resumed_after(std::mem::replace(&mut self.reviewed_at, self.now));
+        let was_paused = ends_pause || worker.has_resumed_after(self.now.saturating_sub(2 * REFILL_TIME));
+        if ends_pause {
+            for _ in 0..=worker.tasks.count() / SOCKETS_PER_POLL {
+                worker.host.sleep(POLL_PAUSE).await;
+            }
+        }
         let from_bytes = self.intake.input.parsed_bytes;
         self.read_backlog(from_bytes).await?;
-        if held_up {
+        if held_up || ends_pause {
             self.mark_overdue();
         }
         // One wait serves for one pause, or one slow command.
@@ -323,14 +342,25 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if was_full && self.now >= self.may_await_close_at {
             self.await_close(from_bytes).await?;
         }
-        if self.intake.input.ended {
+        if self.intake.input.ended || ends_pause {
             self.mark_overdue();
-        } else if was_paused {
+        }
+        if was_paused && !self.intake.input.ended {
             self.intake.shelve();
             if !self.intake.input.is_between_requests() {
                 self.mark_overdue();
                 self.intake.stay_overdue();
             }
+        }
+        Ok(())
+    }
+
+    /// What waited through a pause has all come once the socket runs dry between two requests.
+    async fn catch_up(&mut self) -> io::Result<()> {
+        self.read_backlog(self.intake.input.parsed_bytes).await?;
+        self.intake.shelve();
+        if self.intake.input.is_between_requests() {
+            self.intake.note_caught_up();
         }
         Ok(())
     }

@@ -109,9 +109,60 @@ fn a_pipeline_that_still_trickles_in_after_a_pause_is_not_started() {
     });
 }
 
-/// A known issue. Until the close has come, this client is just like one that still waits.
 #[test]
-#[should_panic(expected = "a write that was given up has been answered +OK")]
+fn a_write_that_is_sent_just_after_a_pause_is_served() {
+    play(async |scene, mut client| {
+        scene.threads.borrow()[0].process.pause_until(scene.pool.world.now() + ms(3000));
+        scene.pool.world.sleep(ms(3010)).await;
+        assert_eq!(client.pipeline(&["SET k new".into()]).await, ["+OK"]);
+        Ok(())
+    });
+}
+
+/// Many callers share the connection. Their packets end amid commands too, and there is always a read that waits.
+#[test]
+fn fresh_writes_are_served_soon_after_a_pause_though_their_connection_is_never_idle() {
+    play(async |scene, mut client| {
+        let world = &scene.pool.world;
+        scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
+        let back_at = world.now() + ms(2500);
+        scene.threads.borrow()[0].process.pause_until(back_at);
+        let mut were_fresh = Vec::new();
+        while world.now() < back_at + ms(1500) {
+            client
+                .0
+                .write_all(
+                    format!(
+                        "TTL key{}
+SET k",
+                        were_fresh.len()
+                    )
+                    .as_bytes(),
+                )
+                .await
+                .unwrap();
+            were_fresh.push(world.now() > back_at + ms(600));
+            world.sleep(ms(29)).await;
+            client
+                .0
+                .write_all(
+                    b" new
+",
+                )
+                .await
+                .unwrap();
+            world.sleep(ms(1)).await;
+        }
+        for is_fresh in were_fresh {
+            let replies = [client.reply().await.unwrap(), client.reply().await.unwrap()];
+            assert!(!is_fresh || replies == [":-2", "+OK"], "fresh commands are answered {replies:?}");
+        }
+        Ok(())
+    });
+}
+
+/// Until the close has come, this client is just like one that still waits.
+#[test]
 fn a_write_whose_client_has_left_is_not_started_though_the_close_is_behind_a_slow_link() {
     play(async |scene, mut client| {
         scene.threads.borrow()[0].process.pause_until(scene.pool.world.now() + ms(5000));

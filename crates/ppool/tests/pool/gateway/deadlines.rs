@@ -114,7 +114,11 @@ fn a_paused_gateway_does_not_start_a_write_that_came_with_the_password() {
         assert!(reply.contains("held up"), "a write started after its client had left: {reply}");
     }
     assert_eq!(patient.reply(), "+OK");
-    assert!(!patient.reply().contains("held up"), "a client that still waits is served");
+    // Its close may be on the way. So it is told that nothing has changed, and may send the write again.
+    let reply = patient.reply();
+    assert!(reply.contains("held up"), "a write started after its deadline: {reply}");
+    eventually("the gateway serves", || patient.call("EXISTS k other") == ":0");
+    assert!(!patient.call("SET other 1").contains("held up"), "a client that still waits is served");
 }
 
 #[test]
