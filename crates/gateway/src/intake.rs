@@ -82,11 +82,12 @@ pub struct Intake<R> {
 
 impl<R: AsyncRead + Unpin> Intake<R> {
     pub fn new(input: Input<R>, store: &Store) -> Intake<R> {
+        let now = store.worker.now();
         Intake {
             input,
             backlog: Backlog::new(store.worker.shared.backlogs.clone()),
             latecomers: None,
-            lulls: [Lull { since: store.worker.now(), ..Lull::default() }; 2],
+            lulls: [Lull { since: now, until: now, ..Lull::default() }; 2],
             has_written: false,
             library: Library::default(),
             busy_since: None,
@@ -96,7 +97,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             account: store.account.clone(),
             overdue_bytes: 0,
             wanted_bytes: 0,
-            last_tick: (store.worker.now(), 0),
+            last_tick: (now, 0),
             written_before_bytes: 0,
             failure: None,
             departure: None,
@@ -230,7 +231,17 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         Ok(())
     }
 
+    /// For a client that is gone. One that never waited for replies counts on its commands, as it could in Redis. They go on
+    /// for as long as one call might take.
+    pub fn may_run_on(&mut self, now: Time) -> bool {
+        self.note_departure();
+        !self.task.is_abandoned.get() && now < self.lulls[1].until + self.worker.timeout
+    }
+
     fn note_departure(&mut self) {
+        if self.departure.is_some() {
+            return;
+        }
         let now = self.worker.now();
         self.task.is_abandoned.set(self.heard_at.is_some_and(|heard_at| now >= heard_at + CLOSE_DELAY_MAX));
         self.departure = Some(Departure::new(&self.worker.shared));

@@ -49,6 +49,8 @@ pub struct Output<W> {
     pub written_bytes: u64,
     /// TLS keeps what the socket did not take, until it is flushed.
     unflushed: bool,
+    /// A write has failed, so the client is gone. Its replies are thrown away.
+    pub is_broken: bool,
 }
 
 impl<W: AsyncWrite + Unpin> Output<W> {
@@ -62,6 +64,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             held_back_count: 0,
             written_bytes: 0,
             unflushed: false,
+            is_broken: false,
         }
     }
 
@@ -99,6 +102,9 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access, is_memory_ample: bool) {
+        if self.is_broken {
+            return;
+        }
         let reply_bytes = reply.footprint_bytes();
         let may_begin = if is_memory_ample { reply_bytes <= PIECE_BYTES } else { reply.is_small() };
         if may_begin && self.queue.is_empty() && self.buffer.len() < WRITE_BYTES {
@@ -127,14 +133,24 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         }
     }
 
-    /// Runs beside a wait. An error only ends the writing, and the next write meets it again.
+    /// Runs beside a wait.
     pub async fn write_meanwhile(&mut self) -> ! {
-        while self.is_pending() && self.write().await.is_ok() {}
+        while self.is_pending() {
+            self.write().await;
+        }
         std::future::pending().await
     }
 
     /// Makes some progress. Safe to cancel.
-    pub async fn write(&mut self) -> io::Result<()> {
+    pub async fn write(&mut self) {
+        if self.try_write().await.is_err() {
+            (self.buffer, self.start, self.unflushed) = Default::default();
+            (self.queue, self.queued_bytes, self.held_back_count) = Default::default();
+            self.is_broken = true;
+        }
+    }
+
+    async fn try_write(&mut self) -> io::Result<()> {
         self.encode_queued();
         if self.start < self.buffer.len() {
             let count = self.writer.write(&self.buffer[self.start..]).await?;
@@ -220,7 +236,7 @@ fn a_large_reply_comes_out_whole_through_a_small_buffer() {
     assert!(!output.is_pending());
     output.release();
     while output.is_pending() {
-        output.write().now_or_never().unwrap().unwrap();
+        output.write().now_or_never().unwrap();
         assert!(output.buffer.capacity() <= 4 * WRITE_BYTES);
     }
     assert!(output.writer == expected);

@@ -109,7 +109,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     fn give_memory_back(&mut self) -> io::Result<()> {
         let mut loose_bytes = self.session.store.account.holdings().loose_bytes();
         for step in STEPS {
-            self.take_step(step)?;
+            self.take_step(step);
             // The refusals come back into the pipeline, so what their going frees must not count as a gain.
             let enough_bytes = if let Step::RefuseAll = step { RESERVE_BYTES } else { loose_bytes - 1 };
             loose_bytes = loose_bytes.min(self.holdings().loose_bytes());
@@ -127,12 +127,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(())
     }
 
-    fn take_step(&mut self, step: Step) -> io::Result<()> {
+    fn take_step(&mut self, step: Step) {
         match step {
             Step::Tidy => {
                 self.pipeline.shrink();
                 self.intake.input.shrink();
-                self.output.write().now_or_never().transpose()?;
+                self.output.write().now_or_never();
             }
             Step::DropReads => {
                 self.pipeline.drop_replies(Access::Read);
@@ -156,7 +156,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             }
             Step::DropWrites => {}
         }
-        Ok(())
     }
 
     /// Turns the commands that wait into a count of refusals, which takes no memory.

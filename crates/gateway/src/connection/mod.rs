@@ -127,6 +127,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             if let Some(stopping_for) = self.session.store.worker.stopping_for() {
                 Box::pin(self.follow_stop(stopping_for)).await?;
             }
+            if (self.output.is_broken || self.intake.input.is_reset) && !self.intake.may_run_on(self.now) {
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
             self.refuse_stuck_backlog();
             let is_memory_ample = self.session.store.worker.budget.is_ample();
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
@@ -249,7 +252,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         if self.output.unsent_bytes() >= WRITE_BYTES || self.now > self.written_at + WRITE_DELAY_MAX {
             self.make_room().await?;
-            self.output.write().now_or_never().transpose()?;
+            self.output.write().now_or_never();
             self.written_at = self.now;
         }
         self.intake.check()
@@ -290,7 +293,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
         tokio::select! {
             biased;
-            written = self.output.write(), if writing => written?,
+            () = self.output.write(), if writing => {}
             read = read => read?,
             () = account.eviction() => {}
             () = until(must_look_again) => {}
@@ -376,7 +379,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// A close comes only after all that the client's side still holds. So this reads on for a moment.
     async fn await_close(&mut self, from_bytes: u64) -> io::Result<()> {
         if self.output.is_pending() {
-            self.output.write().now_or_never().transpose()?;
+            self.output.write().now_or_never();
         }
         let worker = self.session.store.worker.clone();
         loop {

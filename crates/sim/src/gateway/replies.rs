@@ -209,9 +209,37 @@ fn a_stop_leaves_a_new_request_unanswered_and_unapplied() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "were applied, and 300 answered")]
+fn a_pipeline_stops_when_its_client_gives_up_and_at_the_latest_a_timeout_after_it_came() {
+    for (wait_ms, end_ms) in [(600, 900), (0, 2200)] {
+        play(async move |scene, mut client| {
+            scene.delay_frames(ms(5));
+            client.send(&"INCR a\r\nINCR b\r\n".repeat(1000)).await?;
+            scene.pool.world.sleep(ms(wait_ms)).await;
+            drop(client);
+            scene.pool.world.sleep(ms(end_ms - wait_ms)).await;
+            let mut other = scene.connect_to(1);
+            assert_eq!(other.pipeline(&["SET a 0".into()]).await, ["+OK"]);
+            scene.pool.world.sleep(ms(1000)).await;
+            assert_eq!(other.pipeline(&["GET a".into()]).await, ["0"]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_pipeline_whose_client_has_gone_during_a_pause_does_not_run_on() {
+    play(async |scene, mut client| {
+        scene.threads.borrow()[0].process.pause_until(scene.pool.world.now() + ms(3000));
+        client.send("PING\r\nSET k late\r\n").await?;
+        drop(client);
+        scene.pool.world.sleep(ms(5000)).await;
+        assert_eq!(scene.connect_to(1).pipeline(&["GET k".into()]).await, ["0"]);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_short_pipeline_runs_to_its_end_though_its_client_has_left() {
     play(async |scene, mut client| {
         scene.delay_frames(ms(1));

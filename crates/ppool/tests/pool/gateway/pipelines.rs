@@ -100,3 +100,17 @@ fn a_command_or_a_transaction_that_has_no_room_is_refused_and_the_connection_liv
     assert!(wire.call("EXEC").starts_with('-'));
     wire.expect("EXISTS k0 k13 => :0 \n INCR n => :2");
 }
+
+#[test]
+fn a_pipeline_runs_to_its_end_though_its_replies_draw_a_reset() {
+    let (pool, mut wire) = small_gateway();
+    let address = wire.0.get_ref().peer_addr().unwrap().to_string();
+    let name = format!("gateway-{}", super::port(&address));
+    // So the close is there before the first reply, however busy the machine is.
+    pool.freeze(&name);
+    let mut leaver = Wire::connect(&address);
+    (0..2).for_each(|_| leaver.send(&format!("INCR a\r\nINCR b{:200}\r\n", "").repeat(75)).unwrap());
+    drop(leaver);
+    pool.thaw(&name);
+    testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
+}
