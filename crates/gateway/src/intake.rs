@@ -30,7 +30,7 @@ const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// A client that closes its side this soon after its commands may be listening, as `nc` is.
 const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// `redis.asyncio` gives a whole pipeline those 5 s.
-const REDIS_PY_WAIT_MAX: Duration = Duration::from_millis(1500);
+const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
@@ -259,8 +259,9 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
         self.busy_since.get_or_insert(now);
         self.heard_at.get_or_insert(now);
-        let cannot_wait =
-            is_stalled || (self.library == Library::RedisPy && self.busy_for() >= REDIS_PY_WAIT_MAX);
+        let may_time_send =
+            self.library == Library::RedisPy || (self.library == Library::Other && !reads_along);
+        let cannot_wait = is_stalled || (may_time_send && self.busy_for() >= SEND_WAIT_MAX);
         let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;
         self.wanted_bytes = if cannot_wait || keeps_nothing {
             u64::MAX

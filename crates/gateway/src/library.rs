@@ -9,8 +9,11 @@ pub enum Library {
     RedisPy,
     /// ioredis or node-redis. Neither sends a command again that has had its reply.
     Node,
-    #[default]
+    /// Any other that has named itself. Some give the whole send one timeout, and then send again.
     Other,
+    /// As `redis-cli --pipe` is, which counts on being made to wait.
+    #[default]
+    Nameless,
 }
 
 impl Library {
@@ -18,7 +21,7 @@ impl Library {
     pub fn named_by(words: &[Bytes]) -> Option<Library> {
         let [_, _, attribute, name] = words else { return None };
         attribute.eq_ignore_ascii_case(b"lib-name").then(|| match name {
-            _ if name.starts_with(b"redis-py") => Library::RedisPy,
+            _ if name.starts_with(b"redis-py") || name.starts_with(b"valkey-py") => Library::RedisPy,
             _ if name.starts_with(b"ioredis") || name.starts_with(b"node-redis") => Library::Node,
             _ => Library::Other,
         })

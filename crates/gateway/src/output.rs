@@ -125,9 +125,21 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             if queued.access.take_if(|its_access| *its_access == access).is_some()
                 && let [Piece::Reply(reply)] = &mut queued.pieces[..]
             {
-                let freed_bytes =
-                    std::mem::replace(reply, error.clone()).footprint_bytes() - error.footprint_bytes();
+                let freed_bytes = replace_reply(reply, error.clone());
                 queued.footprint_bytes -= freed_bytes;
+                self.queued_bytes -= freed_bytes;
+            }
+        }
+    }
+
+    /// Puts an error in the place of each large item that is left of the reply which has been begun.
+    pub fn cut_begun_reply(&mut self) {
+        let Some(Queued { pieces, footprint_bytes, .. }) = self.queue.front_mut() else { return };
+        for piece in pieces {
+            let Piece::Items(items) = piece else { continue };
+            for item in items.as_mut_slice().iter_mut().filter(|item| !item.is_small()) {
+                let freed_bytes = replace_reply(item, Reply::DROPPED);
+                *footprint_bytes -= freed_bytes;
                 self.queued_bytes -= freed_bytes;
             }
         }
@@ -217,6 +229,11 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             }
         }
     }
+}
+
+/// Returns the memory that this frees.
+fn replace_reply(large: &mut Reply, error: Reply) -> usize {
+    std::mem::replace(large, error).footprint_bytes() - large.footprint_bytes()
 }
 
 #[test]

@@ -10,10 +10,10 @@ use super::Connection;
 use crate::budget::{Holdings, RESERVE_BYTES};
 use crate::store::{Access, Store};
 
-/// A client that has taken none of its replies for this long is **deaf**. Nothing is owed to it any more, so it is
-/// closed if others need its memory.
+/// A client that has taken none of its replies for this long is **deaf**. If others need its memory, its large replies
+/// become errors. It is not closed, for it would send its writes again.
 const DEAF_AFTER: Duration = Duration::from_secs(60);
-/// The same for a client that has never written. It can send everything again without harm.
+/// The same for a client that has never written. It can send everything again without harm, so it may be closed.
 const READER_DEAF_AFTER: Duration = Duration::from_secs(1);
 
 /// The ways to give memory back.
@@ -153,6 +153,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             Step::DropWrites if self.is_deaf() => {
                 self.pipeline.drop_replies(Access::Write);
                 self.output.drop_replies(Access::Write);
+                if self.pipeline.has_had_write {
+                    self.output.cut_begun_reply();
+                    // What is left is owed to it again.
+                    self.taken.0 = self.session.store.worker.recently();
+                }
             }
             Step::DropWrites => {}
         }

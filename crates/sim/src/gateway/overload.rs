@@ -41,7 +41,7 @@ fn reads(client: usize, count: usize) -> Vec<String> {
 }
 
 impl Scene {
-    fn dial(&self) -> Client {
+    pub(super) fn dial(&self) -> Client {
         let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
         self.connections_made.update(|count| count + 1);
         let service = self.threads.borrow()[0].service.clone();

@@ -143,10 +143,42 @@ fn a_client_may_leave_its_replies_for_minutes_while_there_is_memory() {
 }
 
 #[test]
+fn a_client_that_has_written_is_not_closed_however_long_it_leaves_its_replies_while_memory_runs_out() {
+    play(async |scene, mut deaf| {
+        let echo = encode(&["ECHO", &"e".repeat(1_000_000)]);
+        deaf.send(&format!("MULTI\r\nINCR k\r\n{}EXEC\r\nINCR k\r\n", echo.repeat(4))).await?;
+        scene.pool.world.sleep(ms(61_000)).await;
+        // This fits only once the first has given way.
+        let mut other = scene.dial();
+        other.send(&format!("MULTI\r\n{}DISCARD\r\n", echo.repeat(7))).await?;
+        assert_eq!(scene.replies(&mut other, 9).await?[1..8], ["+QUEUED"; 7]);
+        let replies = scene.replies(&mut deaf, 13).await?;
+        assert_eq!([&replies[7], &replies[12]], [":1", ":2"]);
+        require(replies[11].starts_with("-UNKNOWN"), "it has given nothing back".into())
+    });
+}
+
+#[test]
 fn a_client_that_times_its_whole_send_is_refused_what_does_not_fit() {
-    play(async |scene, mut client| {
+    time_the_whole_send("CLIENT SETINFO LIB-NAME redis-py");
+}
+
+#[test]
+fn a_client_of_any_library_may_time_its_whole_send() {
+    time_the_whole_send("CLIENT SETINFO LIB-NAME go-redis");
+}
+
+/// A known issue. It looks like `redis-cli --pipe`, which must be made to wait.
+#[test]
+#[should_panic(expected = "the send has timed out")]
+fn a_client_that_names_no_library_may_time_its_whole_send() {
+    time_the_whole_send("PING");
+}
+
+fn time_the_whole_send(greeting: &'static str) {
+    play(async move |scene, mut client| {
         const ROUNDS: usize = 5000;
-        client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
+        client.pipeline(&[greeting.into()]).await;
         scene.delay_frames(ms(2));
         let padding = format!("CLIENT SETINFO LIB-VER {}", "1".repeat(4000));
         let pipeline = format!("INCR a\r\nINCR b\r\n{padding}\r\n").repeat(ROUNDS);
