@@ -16,5 +16,8 @@
 **Not covered.** Boxes that are the bottleneck, one hot home among many, and a few connections that are never idle.
 
 **A bug of the fix.** On a busy thread, 4,000 calls that waited for dead boxes held all places, and an independent test saw healthy gets go from 11 ms to 0.9 s. A turn now loses its place after twelve reviews (`turns_that_only_wait…`).
+That still left them at 189 ms, for each of the 4,000 held a place that long. A call whose boxes are known to be out now needs none (`healthy_gets_do_not_queue_behind…`).
 
-**Cost.** [The figures](../BENCHMARKS.md#overload). The wait for a place comes before a call's deadline begins.
+**Another.** The wait for a place came before a call's deadline began. It now counts against it (`the_wait_for_a_place_counts…`), so such a call may have only half of the timeout left.
+
+**Cost.** [The figures](../BENCHMARKS.md#overload).

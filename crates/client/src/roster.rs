@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use fabric::{Flush, Time};
 use futures::future::join_all;
-use layout::{BoxId, Scratch};
-use replica::Lease;
+use layout::{BoxId, Partition, Scratch};
+use replica::{Era, Lease};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -100,14 +100,7 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
     /// How many partitions this server cannot serve, as it reaches too few of their boxes or of those boxes' witnesses.
     pub fn partitions_out_of_reach(&self) -> u32 {
         let era = self.server.node().era();
-        let is_reached = |box_id: BoxId| {
-            era.lease(box_id).is_some_and(|lease| {
-                lease.link.broken().is_none()
-                    && lease.lateness().is_none_or(|late| late < Self::BEAT * BEATS_UNTIL_OUT)
-            })
-        };
-        era.map.partitions.iter().filter(|it| !it.serves(it.on(is_reached), era.unchecked_boxes())).count()
-            as u32
+        era.map.partitions.iter().filter(|it| is_out_of_reach(&era, it)).count() as u32
     }
 
     /// The tables of those of the first few boxes that answer within a beat.
@@ -157,4 +150,23 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
             empty.or_else(|| places.find(|&place| !writers[place].is_some_and(&is_alive)))
         })
     }
+}
+
+impl Server {
+    /// Whether a call on `key` would only wait, as far as is known.
+    #[doc(hidden)]
+    pub fn is_out_of_reach(&self, key: &[u8]) -> bool {
+        let era = self.node().era();
+        is_out_of_reach(&era, era.map.partition(era.map.locate(key).0.partition))
+    }
+}
+
+fn is_out_of_reach(era: &Era, partition: &Partition) -> bool {
+    let is_reached = |box_id: BoxId| {
+        era.lease(box_id).is_some_and(|lease| {
+            lease.link.broken().is_none()
+                && lease.lateness().is_none_or(|late| late < Roster::<()>::BEAT * BEATS_UNTIL_OUT)
+        })
+    };
+    !partition.serves(partition.on(is_reached), era.unchecked_boxes())
 }

@@ -46,7 +46,7 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         }
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
         ("set", words @ [_, key, value, ..]) => {
-            if let Some(server) = store.worker.server.get()
+            if let Some(server) = store.worker.server()
                 && let Some(expiry) = strings::plain_set(words, server.latest_ms())
             {
                 store.put(key, value.clone(), expiry).await?;

@@ -1,7 +1,8 @@
 //! Keeps an overloaded thread from serving everybody slowly, and so nobody in time.
 //!
 //! A connection needs a **place** to run commands that go to the pool. There are as many as the thread and its homes
-//! can serve without falling behind. So calls that merely wait, for a dead box or a slow link, keep nobody out.
+//! can serve without falling behind. So calls that merely wait for a slow link keep nobody out. Those whose boxes are known
+//! to be out need no place.
 //!
 //! A free place goes to whoever has waited longest. But where clients give up, that one is about to do so too. Then
 //! the newest goes first.
@@ -56,6 +57,10 @@ impl Gate {
 
     pub fn has_room(&self) -> bool {
         self.taken() < self.places.get()
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.taken() >= PLACES_MIN / 2
     }
 
     fn taken(&self) -> usize {

@@ -159,7 +159,7 @@ impl Sampler {
         }
         let stats_before = std::mem::replace(&mut self.stats, server.stats());
         for ((_, _, field), counter) in SERVER_COUNTERS.iter().zip(&meters.server) {
-            counter.inc_by(field(&self.stats) - field(&stats_before));
+            counter.inc_by(field(&self.stats).saturating_sub(field(&stats_before)));
         }
         for labels in self.hot_labels.drain(..) {
             meters.hot_buckets.remove(&labels);

@@ -71,6 +71,8 @@ pub struct Shared {
     pub activity: Activity,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
     pub stopping: AtomicBool,
+    /// How often a thread has found its pool made anew. Versions of two pools cannot be compared.
+    pub pools_left: AtomicUsize,
     pub helpers: Helpers,
     pub homes: Homes,
     /// Present with `--cluster`.

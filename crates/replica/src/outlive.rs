@@ -14,13 +14,26 @@ use crate::node::Node;
 pub async fn plead(node: &Node, link: &Link, shown: &Map) -> Result<(), Broken> {
     let own = node.map();
     let plea = match shown.floor_to_pass(&own) {
-        _ if shown.pool() != own.pool() => return Ok(()),
+        _ if shown.pool() != own.pool() => {
+            let here = shown.members().find(|(_, member)| member.admits(link.greeting().boot));
+            node.estranged.borrow_mut().extend(here.and_then(|(_, member)| own.find(&member.address)));
+            return Ok(());
+        }
         _ if shown.version <= own.version => own.version.0,
         Some(floor) => floor,
         None => return Ok(()),
     };
     tracing::warn!("the pool has been put back to an earlier copy; waiting for the mender's next map");
     board::ask_for_map_above(link, plea).await
+}
+
+impl Node {
+    /// Whether its pool is gone: most members now belong to another, and no box serves this one.
+    pub fn is_superseded(&self) -> bool {
+        let (era, estranged) = (self.era(), self.estranged.borrow());
+        let gone = era.map.members().filter(|(box_id, _)| estranged.contains(box_id)).count();
+        2 * gone > era.map.members().count() && era.leases().next().is_none()
+    }
 }
 
 /// The boxes of the copy may all have left the pool since. So a node that has no lease asks those of its seeds that its

@@ -47,7 +47,7 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
 fn tell(session: &mut Session) -> Result<Arc<SlotMap>, Reply> {
     let (cluster, worker) = (cluster_of(session)?, &session.store.worker);
     // It knows of no other gateway, so its map would make the client forget them.
-    if worker.server.get().is_none() && worker.now() > worker.started_at + worker.timeout {
+    if worker.server().is_none() && worker.now() > worker.started_at + worker.timeout {
         return Err(CLUSTER_DOWN);
     }
     let map = cluster.map_for_client(&session.client().address);

@@ -42,7 +42,7 @@ fn is_wanted(section: &str, words: &[Bytes]) -> bool {
 pub async fn with_fresh_key_count(session: &mut Session, words: &[Bytes]) -> Answer {
     let worker = &session.store.worker;
     if is_wanted("Keyspace", words)
-        && let Some(server) = worker.server.get().cloned()
+        && let Some(server) = worker.server()
         && worker.shared.activity.key_count.take_turn(worker.now())
     {
         let (counter, (done, counted)) = (worker.clone(), oneshot::channel());

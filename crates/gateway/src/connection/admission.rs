@@ -6,6 +6,7 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fabric::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -30,6 +31,8 @@ pub struct Admission {
     /// When it took the ticket, or last waited with it.
     placed_at: Time,
     joined_at: Time,
+    /// For the place of its next turn. That counts against the turn's deadline.
+    pub waited: Duration,
     /// It has had a place since every command was last answered.
     pub has_begun: bool,
 }
@@ -52,6 +55,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             return true;
         }
         let (Store { worker, task, .. }, admission) = (&self.session.store, &mut self.admission);
+        let is_out = |key: &Bytes| worker.server().is_some_and(|server| server.is_out_of_reach(key));
+        if worker.gate.is_filling() && self.pipeline.next_key().is_some_and(is_out) {
+            admission.leave();
+            admission.has_begun = true;
+            return true;
+        }
         let has_stayed = self.now >= admission.placed_at + STAY_MAX;
         admission.ticket.take_if(|ticket| has_stayed && ticket.has_place());
         let ticket = admission.ticket.get_or_insert_with(|| {
@@ -81,7 +90,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.read_clock().await?;
         self.admission.placed_at = self.now;
         let ticket = self.admission.ticket.as_ref().expect("it has joined");
-        if ticket.has_place() || self.now < self.wait_ends_at() {
+        self.admission.waited = self.now.min(self.wait_ends_at()) - self.admission.joined_at;
+        if self.now < self.wait_ends_at() {
             return Ok(());
         }
         if self.admission.has_begun {
@@ -126,7 +136,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             // One refusal stands for all. It is hardly listening, and to count them would use the thread up.
             self.intake.input.end();
         }
-        self.admission.leave();
+        self.admission = Admission::default();
         self.refusal = OVERLOADED;
         self.intake.backlog.refuse_all(self.pipeline.refuse_after(0));
         self.intake.shelve();

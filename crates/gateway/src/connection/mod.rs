@@ -208,7 +208,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         self.session.store.task.is_busy.set(true);
         let was_overdue = self.pipeline.overdue_since();
-        self.session.store.begin_turn(self.now, was_overdue);
+        self.session.store.begin_turn(self.now, std::mem::take(&mut self.admission.waited), was_overdue);
         self.session
             .store
             .is_hurried

@@ -119,6 +119,21 @@ fn a_meta_that_outlives_its_pool_sweeps_a_box_that_joins_the_next() {
 }
 
 #[test]
+fn a_gateway_that_outlives_its_pool_serves_the_next_and_no_watch_carries_over() {
+    let mut pool = Pool::start(&["--gateway-threads", "2"]);
+    let mut wire = testkit::Wire::connect(&pool.node("gateway0").addr);
+    wire.expect("SET k former => +OK \n WATCH k => +OK");
+    let nodes = ["mender0", "box0", "box1", "box2", "witness0"];
+    nodes.iter().for_each(|name| pool.kill(name));
+    nodes[1..].iter().for_each(|name| fs::remove_file(pool.node(name).file.unwrap()).unwrap());
+    nodes.iter().for_each(|name| pool.revive(name));
+    pool.run(&["init"]);
+    eventually("the gateway serves the new pool", || wire.call("GET k") == "$-1");
+    eventually("it writes there", || wire.call("SET k new") == "+OK");
+    wire.expect("MULTI => +OK \n SET k unguarded => +QUEUED \n EXEC => *-1 \n GET k => $3 new");
+}
+
+#[test]
 fn init_leaves_the_certificates_of_another_pool_alone() {
     let pool = Pool::unstarted(scratch());
     let arguments = ["init", "--write-only", "--tls", "a:1", "b:1", "c:1"];

@@ -145,3 +145,63 @@ fn calls_that_wait_for_boxes_keep_nobody_out() {
         Ok(())
     });
 }
+
+impl Scene {
+    /// The thread is always behind meanwhile, so its gate opens no further places.
+    async fn on_a_busy_core<T>(&self, clients: impl Future<Output = T>) -> T {
+        let (world, process) = (&self.pool.world, self.threads.borrow()[0].process.clone());
+        let other_work = async {
+            loop {
+                process.pause_until(world.now() + ms(4));
+                world.sleep(ms(4) + Duration::from_micros(200)).await;
+            }
+        };
+        tokio::select! { biased; output = clients => output, never = other_work => never }
+    }
+
+    /// The reply to a command on a new connection, and how long it took.
+    async fn timed(&self, command: &str) -> (String, Duration) {
+        let began = self.pool.world.now();
+        (self.dial().pipeline(&[command.into()]).await.remove(0), self.pool.world.now() - began)
+    }
+}
+
+#[test]
+fn healthy_gets_do_not_queue_behind_calls_for_dead_boxes_on_a_busy_thread() {
+    let six_boxes = |recipe: &mut Recipe| {
+        crate::scenarios::make_roomy(recipe, 6, 8);
+        recipe.client.calls_max = client::Config::default().calls_max;
+    };
+    play_with(six_boxes, async |scene, _| {
+        let (world, gets) = (&scene.pool.world, Vec::from_iter((0..40).map(|key| format!("GET key{key}"))));
+        let map = scene.pool.map().unwrap();
+        for box_id in map.partitions[0].active_boxes().take(2) {
+            let address = &map.member(box_id).unwrap().address;
+            let model = scene.pool.network.boxes.iter().find(|model| model.address == *address).unwrap();
+            model.process().pause_until(world.now() + ms(20_000));
+        }
+        let replies = join_all(gets.iter().map(|get| scene.timed(get))).await;
+        let [dead, healthy] = ["-UNAVAILABLE", "$-1"]
+            .map(|start| &gets[replies.iter().position(|it| it.0.starts_with(start)).unwrap()]);
+        let come_late = async {
+            world.sleep(ms(20)).await;
+            scene.timed(healthy).await
+        };
+        let all = futures::future::join(join_all((0..1000).map(|_| scene.timed(dead))), come_late);
+        let (_, (reply, took)) = scene.on_a_busy_core(all).await;
+        assert!(reply == "$-1" && took < ms(40), "{reply} came after {took:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_wait_for_a_place_counts_against_the_deadline() {
+    play_with(for_many_calls, async |scene, _| {
+        let until = scene.pool.world.now() + ms(5000);
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
+        for (reply, took) in scene.on_a_busy_core(join_all((0..1000).map(|_| scene.timed("GET k")))).await {
+            assert!(reply.starts_with("-UNAVAILABLE") && took < ms(2050), "{reply} came after {took:?}");
+        }
+        Ok(())
+    });
+}
