@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
+use futures::FutureExt;
 use tokio::io::AsyncRead;
 
 use crate::backlog::{Backlog, Refused, Sent};
@@ -35,6 +36,8 @@ const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
 pub const ONE_PIECE_BYTES: u64 = 6000;
+/// Redis reads this much at once, and runs it before it can notice a close.
+const SHORT_PIPELINE_BYTES: u64 = 16 << 10;
 
 /// How far a client has taken its replies.
 #[derive(Clone, Copy)]
@@ -137,11 +140,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.overdue_bytes = u64::MAX;
     }
 
-    pub fn stays_overdue(&self) -> bool {
+    fn stays_overdue(&self) -> bool {
         self.overdue_bytes == u64::MAX
     }
 
-    pub fn note_caught_up(&mut self) {
+    fn note_caught_up(&mut self) {
         self.overdue_bytes = self.overdue_bytes.min(self.input.received_bytes);
     }
 
@@ -191,6 +194,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             }
             let received_bytes = self.input.received_bytes;
             let is_wanted = received_bytes < self.wanted_bytes
+                || self.stays_overdue()
                 || (self.wanted_bytes > 0 && self.backlog.is_memory_ample());
             if !is_wanted || self.input.is_closed || !self.account.has_room() {
                 self.task.tick().await;
@@ -215,27 +219,44 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.prepare_read_ahead();
         self.account.set_input(self.input.held_bytes());
         if !self.account.is_evicted() {
+            let task = self.task.clone();
             tokio::select! {
                 biased;
-                read = self.input.read() => {
+                read = self.read() => {
                     if read.is_err() || self.input.is_closed {
                         self.note_departure();
                     }
                     read?;
                     self.heard_at = Some(self.worker.now());
                 }
-                () = self.task.tick() => {}
+                () = task.tick() => {}
             }
         }
         self.task.yield_if_due(self.worker.now()).await;
         Ok(())
     }
 
-    /// For a client that is gone. One that never waited for replies counts on its commands, as it could in Redis. They go on
-    /// for as long as one call might take.
+    /// What waited through a pause has all come once the socket runs dry between two requests.
+    async fn read(&mut self) -> io::Result<()> {
+        if self.stays_overdue() {
+            if let Some(read) = self.input.read().now_or_never() {
+                return read;
+            }
+            self.shelve();
+            if self.input.is_between_requests() {
+                self.note_caught_up();
+            }
+        }
+        self.input.read().await
+    }
+
+    /// For a client that is gone. One that never waited for replies counts on its commands, as it could in Redis. A long
+    /// pipeline goes on only for as long as one call might take.
     pub fn may_run_on(&mut self, now: Time) -> bool {
         self.note_departure();
-        !self.task.is_abandoned.get() && now < self.lulls[1].until + self.worker.timeout
+        let Lull { until, received_bytes, .. } = self.lulls[1];
+        let is_short = self.input.received_bytes - received_bytes < SHORT_PIPELINE_BYTES;
+        !self.task.is_abandoned.get() && (is_short || now < until + self.worker.timeout)
     }
 
     fn note_departure(&mut self) {

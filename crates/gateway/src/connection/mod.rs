@@ -121,8 +121,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             self.make_room().await?;
             if self.session.store.worker.has_resumed_after(self.reviewed_at) {
                 Box::pin(self.review_backlog(false)).await?;
-            } else if self.intake.stays_overdue() {
-                Box::pin(self.catch_up()).await?;
             }
             if let Some(stopping_for) = self.session.store.worker.stopping_for() {
                 Box::pin(self.follow_stop(stopping_for)).await?;
@@ -354,16 +352,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 self.mark_overdue();
                 self.intake.stay_overdue();
             }
-        }
-        Ok(())
-    }
-
-    /// What waited through a pause has all come once the socket runs dry between two requests.
-    async fn catch_up(&mut self) -> io::Result<()> {
-        self.read_backlog(self.intake.input.parsed_bytes).await?;
-        self.intake.shelve();
-        if self.intake.input.is_between_requests() {
-            self.intake.note_caught_up();
         }
         Ok(())
     }

@@ -236,6 +236,7 @@ fn a_client_that_was_idle_when_a_gateway_joined_misses_no_key() {
         expect_all(&list(&mut clients).await)?;
 
         // It learns the new map, and goes by it.
+        cluster.gateways_told_by(0).await.unwrap();
         clients.extend(cluster.connect(3));
         for (index, client) in clients.iter_mut().enumerate() {
             for key in cluster.ask(index, "KEYS *").await.unwrap().iter().cycle().take(20) {
@@ -255,6 +256,8 @@ fn a_client_that_kept_reading_the_same_keys_when_a_gateway_joined_misses_no_key(
         let before = join_all((0..3).map(|index| cluster.ask(index, "KEYS *"))).await;
         cluster.start(3);
         cluster.pause(OVERLAP_MS).await;
+        // So the new connections below get shares.
+        cluster.gateways_told_by(0).await.unwrap();
         let mut keys = Vec::new();
         for ((index, client), before) in clients.iter_mut().enumerate().zip(before) {
             // It has not moved, so the client is never sent away, and keeps its map.

@@ -160,25 +160,9 @@ fn a_client_that_has_written_is_not_closed_however_long_it_leaves_its_replies_wh
 
 #[test]
 fn a_client_that_times_its_whole_send_is_refused_what_does_not_fit() {
-    time_the_whole_send("CLIENT SETINFO LIB-NAME redis-py");
-}
-
-#[test]
-fn a_client_of_any_library_may_time_its_whole_send() {
-    time_the_whole_send("CLIENT SETINFO LIB-NAME go-redis");
-}
-
-/// A known issue. It looks like `redis-cli --pipe`, which must be made to wait.
-#[test]
-#[should_panic(expected = "the send has timed out")]
-fn a_client_that_names_no_library_may_time_its_whole_send() {
-    time_the_whole_send("PING");
-}
-
-fn time_the_whole_send(greeting: &'static str) {
-    play(async move |scene, mut client| {
+    play(async |scene, mut client| {
         const ROUNDS: usize = 5000;
-        client.pipeline(&[greeting.into()]).await;
+        client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
         scene.delay_frames(ms(2));
         let padding = format!("CLIENT SETINFO LIB-VER {}", "1".repeat(4000));
         let pipeline = format!("INCR a\r\nINCR b\r\n{padding}\r\n").repeat(ROUNDS);
@@ -242,11 +226,11 @@ fn a_stop_leaves_a_new_request_unanswered_and_unapplied() {
 }
 
 #[test]
-fn a_pipeline_stops_when_its_client_gives_up_and_at_the_latest_a_timeout_after_it_came() {
+fn a_long_pipeline_stops_when_its_client_gives_up_and_at_the_latest_a_timeout_after_it_came() {
     for (wait_ms, end_ms) in [(600, 900), (0, 2200)] {
         play(async move |scene, mut client| {
             scene.delay_frames(ms(5));
-            client.send(&"INCR a\r\nINCR b\r\n".repeat(1000)).await?;
+            client.send(&"INCR a\r\nINCR b\r\n".repeat(1500)).await?;
             scene.pool.world.sleep(ms(wait_ms)).await;
             drop(client);
             scene.pool.world.sleep(ms(end_ms - wait_ms)).await;

@@ -1,6 +1,8 @@
 //! A client that sends a whole pipeline before it reads gets a reply to every command, however little memory there is.
 //! Were its send to block, or its connection to close, it would send everything again.
 
+use std::time::{Duration, Instant};
+
 use testkit::redis::encode;
 use testkit::{Pool, Wire};
 
@@ -113,4 +115,31 @@ fn a_pipeline_runs_to_its_end_though_its_replies_draw_a_reset() {
     drop(leaver);
     pool.thaw(&name);
     testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
+}
+
+/// At the pace for clients that can wait, this takes 48 s.
+fn send_far_ahead(greeting: &str) {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    // So the first write waits for the whole timeout.
+    ["box0", "box1", "box2"].iter().for_each(|name| pool.kill(name));
+    let mut wire =
+        Wire::connect(&spawn_gateway(&mut pool, &["--memory-mib", "512", "--timeout-ms", "80000"]));
+    wire.call(greeting);
+    let (began, write) = (Instant::now(), encode(&["SET", "k", &"v".repeat(10_000)]));
+    for _ in 0..12_000 {
+        wire.send(&write).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(20), "the client is kept from sending");
+    }
+}
+
+#[test]
+fn a_client_of_any_library_may_time_its_whole_send() {
+    send_far_ahead("CLIENT SETINFO LIB-NAME go-redis");
+}
+
+/// See docs/known-issues.md. It looks like `redis-cli --pipe`, which must be made to wait.
+#[test]
+#[should_panic(expected = "the client is kept from sending")]
+fn a_client_that_names_no_library_may_time_its_whole_send() {
+    send_far_ahead("PING");
 }
