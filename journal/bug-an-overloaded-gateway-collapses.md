@@ -17,6 +17,7 @@
 
 **A bug of the fix.** On a busy thread, 4,000 calls that waited for dead boxes held all places, and an independent test saw healthy gets go from 11 ms to 0.9 s. A turn now loses its place after twelve reviews (`turns_that_only_wait…`).
 That still left them at 189 ms, for each of the 4,000 held a place that long. A call whose boxes are known to be out now needs none (`healthy_gets_do_not_queue_behind…`).
+A first version asked only whether they are out at that moment. In the simulator an overloaded thread briefly found all out, and let its whole crowd in. So the outage must have lasted two ticks, and spare some keys.
 
 **Another.** The wait for a place came before a call's deadline began. It now counts against it (`the_wait_for_a_place_counts…`), so such a call may have only half of the timeout left.
 

@@ -153,6 +153,14 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
 }
 
 impl Server {
+    /// Whether it can serve some keys, and not others.
+    #[doc(hidden)]
+    pub fn is_partly_out_of_reach(&self) -> bool {
+        let era = self.node().era();
+        let count = era.map.partitions.iter().filter(|it| is_out_of_reach(&era, it)).count();
+        (1..era.map.partitions.len()).contains(&count)
+    }
+
     /// Whether a call on `key` would only wait, as far as is known.
     #[doc(hidden)]
     pub fn is_out_of_reach(&self, key: &[u8]) -> bool {

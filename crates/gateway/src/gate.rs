@@ -59,10 +59,6 @@ impl Gate {
         self.taken() < self.places.get()
     }
 
-    pub fn is_filling(&self) -> bool {
-        self.taken() >= PLACES_MIN / 2
-    }
-
     fn taken(&self) -> usize {
         self.holders.borrow().len()
     }

@@ -56,7 +56,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         let (Store { worker, task, .. }, admission) = (&self.session.store, &mut self.admission);
         let is_out = |key: &Bytes| worker.server().is_some_and(|server| server.is_out_of_reach(key));
-        if worker.gate.is_filling() && self.pipeline.next_key().is_some_and(is_out) {
+        if worker.has_outage.get() && self.pipeline.next_key().is_some_and(is_out) {
             admission.leave();
             admission.has_begun = true;
             return true;
