@@ -11,6 +11,8 @@ use std::ffi::c_int;
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua};
 
+const HANDLER: &str = "@err_handler_def";
+
 /// Returns the Lua function `framed(work, explain, is_leaf)`, which makes a function in C that calls `work`. If that fails,
 /// `explain` gets the error. It raises it again, or returns a text, and the position of the argument that is to blame.
 /// With no `explain`, errors pass through.
@@ -77,11 +79,49 @@ unsafe extern "C-unwind" fn call_work(state: *mut lua_State) -> c_int {
     }
 }
 
+/// Returns the Lua function `xpcall(script, handler)`, but for one result. The calls from C that lead to it do not count,
+/// so the script may nest just as many as in Redis. No script must get it.
+pub fn starter(lua: &Lua) -> mlua::Result<Function> {
+    // SAFETY: this pushes three values, and leaves one. The threads serve as those of a leaf do.
+    unsafe {
+        lua.exec_raw((), |state| {
+            ffi::lua_newthread(state);
+            ffi::lua_newthread(state);
+            ffi::lua_pushcclosure(state, start, 2);
+        })
+    }
+}
+
+unsafe extern "C-unwind" fn start(state: *mut lua_State) -> c_int {
+    // SAFETY: Lua calls this with 20 free places on its stack, and no error passes through it.
+    unsafe {
+        let [ground, kept] = [1, 2].map(|place| ffi::lua_tothread(state, ffi::lua_upvalueindex(place)));
+        ffi::lua_settop(state, 2);
+        ffi::lua_insert(state, 1);
+        lua_setlevel(state, kept);
+        lua_setlevel(ground, state);
+        let status = ffi::lua_pcall(state, 0, 1, 1);
+        lua_setlevel(kept, state);
+        ffi::lua_pushboolean(state, (status == ffi::LUA_OK).into());
+        ffi::lua_replace(state, 1);
+    }
+    2
+}
+
+/// Returns the Lua function `stamp(problem, source, line)`. It writes a place into an error, at the lines at which Redis's
+/// handler does, for the error's metamethods can name those.
+pub fn stamper(lua: &Lua) -> mlua::Result<Function> {
+    let lines = ["local problem, source, line = ...", "problem.source = source", "problem.line = line"];
+    lua.load("\n".repeat(8) + &lines.join("\n")).set_name(HANDLER).into_function()
+}
+
 /// One level of Lua's stack.
 #[derive(Clone, Copy, PartialEq)]
 enum Frame {
     /// A function of the script, at this line.
     Script(usize),
+    /// The [`stamper`]'s function, at this line.
+    Handler(usize),
     /// A function that has made a tail call, and has left no other trace.
     Tail,
     Native,
@@ -96,6 +136,7 @@ fn stack(lua: &Lua, first: usize) -> impl Iterator<Item = Frame> {
             ("tail", _) => Frame::Tail,
             ("C", _) => Frame::Native,
             (_, Some("@user_script")) => Frame::Script(frame.current_line().unwrap_or_default()),
+            (_, Some(HANDLER)) => Frame::Handler(frame.current_line().unwrap_or_default()),
             _ => Frame::Sandbox,
         }
     };
@@ -110,7 +151,7 @@ fn stack_in_redis(lua: &Lua, first: usize) -> impl Iterator<Item = Frame> {
         loop {
             let frame = frames.next()?;
             let is_hidden = match frame {
-                Frame::Script(_) => false,
+                Frame::Script(_) | Frame::Handler(_) => false,
                 Frame::Tail => callee == Frame::Sandbox,
                 Frame::Native => frames.peek() == Some(&Frame::Sandbox),
                 Frame::Sandbox => true,
@@ -131,7 +172,7 @@ pub fn is_as_in_redis(lua: &Lua, level: usize) -> mlua::Result<bool> {
     let is_plain = |(index, frame)| match frame {
         Frame::Script(_) | Frame::Tail => true,
         Frame::Native => (index, level) == (1, 2),
-        Frame::Sandbox => false,
+        Frame::Sandbox | Frame::Handler(_) => false,
     };
     Ok(stack(lua, RAISER).take(level).enumerate().all(is_plain))
 }
@@ -140,6 +181,7 @@ pub fn is_as_in_redis(lua: &Lua, level: usize) -> mlua::Result<bool> {
 pub fn prefix_at(lua: &Lua, level: usize) -> mlua::Result<String> {
     Ok(match stack_in_redis(lua, 0).nth(level) {
         Some(Frame::Script(line)) => format!("user_script:{line}: "),
+        Some(Frame::Handler(line)) => format!("{}:{line}: ", &HANDLER[1..]),
         _ => String::new(),
     })
 }

@@ -108,6 +108,8 @@ impl Interpreter {
         let sha1hex = |_: &Lua, text: LuaString| Ok(Digest::of(&text.as_bytes()).to_string());
         host.set("sha1hex", lua.create_function(sha1hex)?)?;
         host.set("framed", frames::framer(&lua)?)?;
+        host.set("start", frames::starter(&lua)?)?;
+        host.set("stamp", frames::stamper(&lua)?)?;
         host.set("is_as_in_redis", lua.create_function(frames::is_as_in_redis)?)?;
         host.set("prefix_at", lua.create_function(frames::prefix_at)?)?;
         host.set("place_of_error", lua.create_function(frames::place_of_error)?)?;

@@ -518,12 +518,15 @@ local function has_metamethods(problem)
 end
 
 local function note_place(problem)
+  if frozen[problem] then
+    place = "@err_handler_def:10"
+    return "err_handler_def:10: " .. READONLY
+  end
   local is_gateways = type(problem) == "userdata" and problem ~= host.null
   if host.is_last_resort or not is_gateways then place = host.place_of_error(host.is_last_resort) end
   if place and has_metamethods(problem) then
     local source, line = string.match(place, "(.*):(.*)")
-    problem.source = source
-    problem.line = tonumber(line)
+    host.stamp(problem, source, tonumber(line))
   end
   return problem
 end
@@ -565,7 +568,7 @@ end
 local function run(script, call, keys, arguments)
   call_command, globals.KEYS, globals.ARGV = call, keys, arguments
   refusal, has_missed, place, own_text, host.random_state = nil, false, nil, nil, nil
-  return finish(xpcall(script, note_place))
+  return finish(host.start(script, note_place))
 end
 
 local function forget()

@@ -129,17 +129,16 @@ fn a_handler_does_not_run_beyond_an_overflow_that_has_the_words_of_its_error() {
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "ERR fixed script: ")]
 fn an_error_names_the_line_of_redis_own_handler() {
     let script = "error(setmetatable({ err = 'x' }, { __newindex = function() error('fixed', 2) end }))";
-    Scene::start().assert_fails(script, &[], "ERR err_handler_def:10: fixed");
+    let mut scene = Scene::start();
+    scene.assert_fails(script, &[], "ERR err_handler_def:10: fixed");
+    scene.assert_fails(&script.replace("err =", "source ="), &[], "ERR err_handler_def:11: fixed");
+    scene.assert_fails("error(math)", &[], "ERR err_handler_def:10: Attempt to modify a readonly table");
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "ERR user_script:2: C stack overflow")]
 fn a_recursion_overflows_at_the_same_step_as_in_redis() {
     let script = "local function f(t, k)\n if k == 'x' then return t.y end\n return t.x end f(setmetatable({}, { __index = f }))";
     Scene::start().assert_fails(script, &[], "ERR user_script:3: C stack overflow");
