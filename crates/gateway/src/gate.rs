@@ -10,11 +10,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fabric::{Host, Time};
 use tokio::sync::Notify;
 
+use crate::door::Door;
 use crate::post::Post;
 use crate::task::Task;
 
@@ -118,7 +120,9 @@ impl Gate {
         host: Rc<dyn Host>,
         post: Rc<Post<C>>,
         homes: usize,
+        door: Arc<Door>,
     ) {
+        let mut line = 0;
         for home in (0..homes).cycle() {
             while self.wanted() <= PLACES_MIN {
                 self.crowded.notified().await;
@@ -129,6 +133,8 @@ impl Gate {
                 host.timeout(LATENESS_MAX, post.send(home, Time::MAX, async |_| ())).await;
             }
             self.review(host.now() >= late_at);
+            let line_before = std::mem::replace(&mut line, self.waiting.borrow().len());
+            door.record(line_before, line);
         }
     }
 }

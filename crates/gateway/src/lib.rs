@@ -12,7 +12,7 @@
 //! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
 //! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
-//! | `shared`, `backlog`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
+//! | `shared`, `backlog`, `door`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
 //! | `worker`, `gate`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
@@ -27,6 +27,7 @@ mod cluster;
 mod commands;
 mod connection;
 mod dispatch;
+mod door;
 mod draft;
 mod execute;
 mod gate;

@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::commands::local::{self, Credentials};
+use crate::pipeline::OVERLOADED;
 use crate::reply::{Protocol, Reply};
 use crate::request::{Parsed, Parser};
 use crate::shared::{Seat, Shared};
@@ -38,6 +39,8 @@ pub struct Lobby {
     shared: Arc<Shared>,
     tls: Option<TlsAcceptor>,
     spare_places_max: usize,
+    /// Of a call to the pool.
+    timeout: Duration,
 }
 
 /// A connection that may go on to a thread that serves.
@@ -58,9 +61,14 @@ enum Verdict {
 
 impl Lobby {
     /// Strangers in spare places may hold a quarter as much as `memory_bytes`.
-    pub fn new(shared: Arc<Shared>, tls: Option<TlsAcceptor>, memory_bytes: usize) -> Lobby {
+    pub fn new(
+        shared: Arc<Shared>,
+        tls: Option<TlsAcceptor>,
+        memory_bytes: usize,
+        timeout: Duration,
+    ) -> Lobby {
         let place_bytes = if tls.is_some() { TLS_PLACE_BYTES } else { PLAIN_PLACE_BYTES };
-        Lobby { shared, tls, spare_places_max: memory_bytes / 4 / place_bytes }
+        Lobby { shared, tls, timeout, spare_places_max: memory_bytes / 4 / place_bytes }
     }
 
     /// The places of absent clients. After a restart all of those come back at once, and each is a stranger first.
@@ -72,10 +80,14 @@ impl Lobby {
     /// Ends with an error for all but a client. The caller sets the time limit.
     pub async fn receive(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<Admitted> {
         let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
-        let (unanswered, waiting_since) = match self.shared.password {
+        let (mut unanswered, waiting_since) = match self.shared.password {
             Some(_) => self.await_password(socket.stream(), peer).await?,
             None => (Vec::new(), Instant::now()),
         };
+        if !self.shared.door.pass(socket.stream(), &mut unanswered, self.timeout).await? {
+            send(socket.stream(), &OVERLOADED).await?;
+            return Err(io::Error::other("it left while the threads were overloaded"));
+        }
         let Some(seat) = self.await_seat().await else {
             send(socket.stream(), &Reply::fixed_error("ERR max number of clients reached")).await?;
             return Err(io::Error::other("there are too many clients"));

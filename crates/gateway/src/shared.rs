@@ -10,6 +10,7 @@ use crate::activity::Activity;
 use crate::args::Order;
 use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
+use crate::door::Door;
 use crate::guesses::Guesses;
 use crate::helpers::Helpers;
 use crate::homes::Homes;
@@ -67,6 +68,7 @@ pub struct Shared {
     pub departed_max: usize,
     pub thread_memory: ThreadMemory,
     pub backlogs: Arc<BacklogMemory>,
+    pub door: Arc<Door>,
     pub meters: Meters,
     pub activity: Activity,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.

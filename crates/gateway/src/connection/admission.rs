@@ -38,6 +38,10 @@ pub struct Admission {
 }
 
 impl Admission {
+    pub fn after(waited: Duration) -> Admission {
+        Admission { waited, ..Admission::default() }
+    }
+
     pub fn leave(&mut self) {
         self.ticket = None;
     }
@@ -64,7 +68,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let has_stayed = self.now >= admission.placed_at + STAY_MAX;
         admission.ticket.take_if(|ticket| has_stayed && ticket.has_place());
         let ticket = admission.ticket.get_or_insert_with(|| {
-            (admission.joined_at, admission.placed_at) = (self.now, self.now);
+            (admission.joined_at, admission.placed_at) =
+                (self.now.saturating_sub(admission.waited), self.now);
             worker.gate.join(task)
         });
         let has_place = ticket.has_place();

@@ -24,6 +24,7 @@ use crate::activity::Finished;
 use crate::budget::RESERVE_BYTES;
 use crate::cluster::Redirector;
 use crate::commands::Request;
+use crate::door;
 use crate::input::{Input, PARSE_BYTES_MAX};
 use crate::intake::{Intake, Replies, SOCKETS_BYTES_MAX};
 use crate::library::Library;
@@ -84,6 +85,11 @@ pub async fn serve(
     let now = session.store.worker.now();
     // The first commands may have waited in the lobby, or through a pause in the listener's queue.
     let has_waited_long = waited >= session.store.worker.timeout / 4;
+    let waited_at_door = if unanswered.is_empty() {
+        Duration::ZERO
+    } else {
+        waited.min(door::wait_max(session.store.worker.timeout))
+    };
     let mut connection = Connection {
         intake: Intake::new(
             Input::new(reader, unanswered, session.store.worker.budget.clone()),
@@ -99,7 +105,7 @@ pub async fn serve(
         taken: (now, 0),
         waited_for_room: Duration::ZERO,
         stop: None,
-        admission: Admission::default(),
+        admission: Admission::after(waited_at_door),
         refusal: TOO_FAR_AHEAD,
         session,
     };
