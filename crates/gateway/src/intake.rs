@@ -32,6 +32,8 @@ const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// `redis.asyncio` gives a whole pipeline those 5 s.
 const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
+/// The rest of go-redis's time is for the refusals.
+const GO_REDIS_RUN_MAX: Duration = Duration::from_secs(2);
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
@@ -64,6 +66,8 @@ pub struct Intake<R> {
     /// Since the last lull.
     pub has_written: bool,
     pub library: Library,
+    /// All commands are refused until the next lull.
+    pub is_cut_short: bool,
     /// The first tick since the last lull.
     busy_since: Option<Time>,
     /// The same, or when something has last come since.
@@ -93,6 +97,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             lulls: [Lull { since: now, until: now, ..Lull::default() }; 2],
             has_written: false,
             library: Library::default(),
+            is_cut_short: false,
             busy_since: None,
             heard_at: None,
             worker: store.worker.clone(),
@@ -109,6 +114,9 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// The next command, and whether it is overdue. Of the input it parses at most `limit_bytes`.
     pub fn next(&mut self, limit_bytes: usize, authenticated: bool) -> Option<(Sent, bool)> {
+        if self.is_cut_short {
+            self.shelve();
+        }
         let is_direct = self.backlog.is_empty() && self.latecomers.is_none();
         if is_direct { self.parse(limit_bytes, authenticated) } else { self.backlog.pop() }
     }
@@ -123,7 +131,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         while let Some((sent, overdue)) = self.parse(usize::MAX, true) {
             match &mut self.latecomers {
                 Some(latecomers) => latecomers.add(sent.as_deref()),
-                None if self.worker.budget.is_overdrawn() => self.backlog.refuse(&sent),
+                None if self.is_cut_short || self.worker.budget.is_overdrawn() => self.backlog.refuse(&sent),
                 None => self.backlog.push(sent, overdue),
             }
         }
@@ -152,6 +160,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     pub fn note_idle(&mut self) {
         (self.wanted_bytes, self.busy_since, self.heard_at) = (0, None, None);
         let received_bytes = self.input.received_bytes;
+        self.is_cut_short = false;
         self.note_caught_up();
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
             let (now, follows_write) = (self.worker.recently(), self.may_pipeline_have_written());
@@ -166,6 +175,14 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         let may_go_on = last.until < last.since + QUIET_TIME
             && self.input.received_bytes - earlier.received_bytes > ONE_PIECE_BYTES;
         self.has_written || (last.follows_write && may_go_on)
+    }
+
+    /// Refuses all that is still to come of a pipeline which its client will soon send again. Returns whether that begins now.
+    pub fn cut_short_if_due(&mut self) -> bool {
+        let is_due = self.library == Library::GoRedis
+            && self.busy_for() >= GO_REDIS_RUN_MAX
+            && self.may_pipeline_have_written();
+        is_due && !std::mem::replace(&mut self.is_cut_short, true)
     }
 
     /// About how long ago the commands since the last lull began to come.
@@ -280,8 +297,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
         self.busy_since.get_or_insert(now);
         self.heard_at.get_or_insert(now);
-        let may_time_send =
-            self.library == Library::RedisPy || (self.library == Library::Other && !reads_along);
+        let may_time_send = match self.library {
+            Library::RedisPy | Library::GoRedis => true,
+            Library::Other => !reads_along,
+            Library::Node | Library::Nameless => false,
+        };
         let cannot_wait = is_stalled || (may_time_send && self.busy_for() >= SEND_WAIT_MAX);
         let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;
         self.wanted_bytes = if cannot_wait || keeps_nothing {

@@ -7,6 +7,8 @@ pub enum Library {
     /// It sends a whole pipeline again after 5 s without a reply. Its asyncio client also does if the send takes that
     /// long, and names itself just as the blocking one does.
     RedisPy,
+    /// It gives all replies of a pipeline 3 or 5 s together, and then sends the whole again.
+    GoRedis,
     /// ioredis or node-redis. Neither sends a command again that has had its reply.
     Node,
     /// Any other that has named itself. Some give the whole send one timeout, and then send again.
@@ -23,6 +25,7 @@ impl Library {
         attribute.eq_ignore_ascii_case(b"lib-name").then(|| match name {
             _ if name.starts_with(b"redis-py") || name.starts_with(b"valkey-py") => Library::RedisPy,
             _ if name.starts_with(b"ioredis") || name.starts_with(b"node-redis") => Library::Node,
+            _ if name.starts_with(b"go-redis") => Library::GoRedis,
             _ => Library::Other,
         })
     }

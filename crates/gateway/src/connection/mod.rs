@@ -52,6 +52,10 @@ const POLL_PAUSE: Duration = Duration::from_micros(100);
 /// One poll shows at least so many of the sockets that are ready.
 const SOCKETS_PER_POLL: usize = 512;
 
+const TOO_SLOW: Reply = Reply::fixed_error(
+    "UNAVAILABLE the pipeline takes longer than its client would wait; nothing was changed, send this command again",
+);
+
 struct Connection<R, W> {
     intake: Intake<R>,
     pipeline: Pipeline,
@@ -135,6 +139,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 return Err(io::ErrorKind::ConnectionReset.into());
             }
             self.refuse_stuck_backlog();
+            if !self.pipeline.is_empty() && self.intake.cut_short_if_due() {
+                self.refuse_waiting();
+            }
             let is_memory_ample = self.session.store.worker.budget.is_ample();
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
             let may_parse_more = self.parse(is_memory_ample);
@@ -181,7 +188,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             && let Some(refused) =
                 self.intake.backlog.pop_refused(self.pipeline.free_places(is_memory_ample) as u64)
         {
-            let error = if self.stop.is_some() { &Reply::STOPPING } else { &self.refusal };
+            let error = match self.stop {
+                Some(_) => &Reply::STOPPING,
+                None if self.intake.is_cut_short => &TOO_SLOW,
+                None => &self.refusal,
+            };
             self.pipeline.push_refused(refused, error, self.now);
             if !self.intake.backlog.is_refusing() {
                 self.refusal = TOO_FAR_AHEAD;

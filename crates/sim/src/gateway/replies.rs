@@ -178,6 +178,20 @@ fn a_client_that_times_its_whole_send_is_refused_what_does_not_fit() {
 }
 
 #[test]
+fn go_redis_gets_all_replies_of_a_pipeline_that_has_written_within_its_one_timeout() {
+    play(async |scene, mut client| {
+        const ROUNDS: usize = 2000;
+        client.pipeline(&["CLIENT SETINFO LIB-NAME go-redis(,go1.24)".into()]).await;
+        scene.delay_frames(ms(1));
+        client.send(&"INCR a\r\nINCR b\r\n".repeat(ROUNDS)).await?;
+        let replies = scene.pool.operator().timeout(ms(3000), scene.replies(&mut client, 2 * ROUNDS)).await;
+        scene.require_counted(&replies.ok_or("it would have sent all again")??).await?;
+        assert_eq!(client.pipeline(&["INCR k".into()]).await, [":1"]);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_stop_answers_all_of_a_pipeline_that_would_outlast_it() {
     play(async |scene, mut client| {
         const ROUNDS: usize = 2000;

@@ -134,7 +134,7 @@ fn send_far_ahead(greeting: &str) {
 
 #[test]
 fn a_client_of_any_library_may_time_its_whole_send() {
-    send_far_ahead("CLIENT SETINFO LIB-NAME go-redis");
+    send_far_ahead("CLIENT SETINFO LIB-NAME some-library");
 }
 
 /// See docs/known-issues.md. It looks like `redis-cli --pipe`, which must be made to wait.

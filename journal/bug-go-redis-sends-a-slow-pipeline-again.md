@@ -1,0 +1,13 @@
+# go-redis had a pipeline applied four times
+
+**Found by** an independent test of clients, with no fault. After one pipeline of 20,000 `INCR`s, 3,633 keys were at 4.
+
+**Cause.** go-redis sets one deadline for all replies of a pipeline, and then sends the whole again. Writes on different tags run one after another here, so replies that keep coming do not help.
+
+**Fix.** The gateway knows it by `CLIENT SETINFO`. Once its pipeline has written and has run for 2 s, the rest is refused by count, which splits no transaction.
+
+**Test.** `go_redis_gets_all_replies…`. CI does not run go-redis itself.
+
+**Cost.** A pipeline that would have ended within the client's timeout is cut too, for the gateway cannot know that timeout.
+
+**What is left.** Other libraries with one deadline, and a go-redis that does not name itself. A call that waits for a failed box can still use up the shorter default of 3 s.
