@@ -14,3 +14,6 @@ The three words beside a folded head name its bucket under a checksum of 50 bits
 **Not taken.** To demand those three words: a power loss may keep the head without them, on every box at once. So a head that is misplaced *alone*, and far from its own slot, still passes once in 4,096 times.
 `a_folded_head_alone_is_sound_in_no_other_bucket` shows that, and is expected to fail. Those are the very bytes that a delete leaves if the power fails amid its swap, so no rule for this format can refuse one and keep the other.
 It takes a medium that misplaces 8 bytes, and not a sector. A new format could mix the bucket into the head's 14 bits of check as well.
+
+**Not built.** A step could doubt such a head if the other two replicas could not have led to its rank. That misses a head whose rank is just the next one, and any while a box is out.
+It would also undo a true delete whose words a lost race has spoiled, if the primary has forgotten it.

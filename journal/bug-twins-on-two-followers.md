@@ -29,5 +29,22 @@ Whoever finds its twin chosen quarantines the primary. The next view begins from
 - Without the first follower it takes one more round trip, or two if that box turns late amid the write.
 - Without the second, a put that needed no record reads one, and a batch that follows closely on another may wait one round trip for the choice of its base.
 
-**What is left.** One pair of twins in 255 has the same initials, and a step that finishes a dead writer's delete knows no author. Signatures on the primary show seven in eight of those, unless thousands of writes have overwritten them.
-The word has no room for more. A second word for each bucket would close it, and needs a new format.
+## Twins with the same initials
+
+One pair of twins in 255 has the same initials. Their signatures on the primary showed seven in eight of those, and none once thousands of writes had replaced them. Scripts that choose both authors show both gaps.
+
+- **The eighth** had the same place in the row. Behind a card its write passed the read before it, and so erased the evidence unseen. A fence now lies between them, on the primary only.
+- **A choice without its signature is checked.** A step may find its state named already, though its signature is new. It then reads the record that the primary holds, which has the whole author.
+  That stops the twin that the primary has forgotten, however long its author has stalled.
+
+**Tests.** `no_signature_hides_that_of_a_twin…` and `a_twin_that_the_primary_has_forgotten…`. Both fail without these.
+
+**Cost,** by counting. One fence for each choice. Two more round trips for a step that repeats a choice whose signature has been replaced.
+
+**Not taken.**
+- To demand the signature. That of a dead writer is soon gone, and its state could then never be finished.
+- To have each swap spoil a note with its own initials. One lost race in 255 would accuse a sound primary.
+- To take bits from the check. Each doubles the noise that passes for a note.
+
+**What is left.** If the later twin lands on the primary and the first one's signature is gone, nothing in reach tells them apart: `a_twin_that_lands_after_a_long_stall…` is expected to fail.
+Without a stall, initials and signatures are both alike for one pair in a million. A step that finishes a dead writer's delete knows no author. A second word for each bucket would close these, and needs a new format.

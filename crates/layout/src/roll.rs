@@ -91,6 +91,11 @@ impl Roll {
 }
 
 impl Signature {
+    /// Whether `row` has it already.
+    pub fn is_in(self, row: &[u8]) -> bool {
+        words(row).nth((self.address - self.row) as usize / 8) == Some(self.word)
+    }
+
     /// Whether another author has signed for the same rank in `row`.
     pub fn is_contested_in(self, row: &[u8]) -> bool {
         words(row).any(|word| word != self.word && word >> AUTHOR_BITS == self.word >> AUTHOR_BITS)

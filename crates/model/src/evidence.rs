@@ -4,6 +4,8 @@
 //! its swaps and changes the notes one by one, and may die between any two. The slot goes back at any time, to anything
 //! that it has held, so a rank may be given twice. There is one map, and no two states have the same initials.
 //!
+//! A step that does without a replica goes on if it may do so either with that replica missing, or with it given up.
+//!
 //! A copy that finds its follower past its state knows whether that has come by it. [`twins`](crate::twins) has a model of how.
 
 use protocol::{
@@ -105,6 +107,13 @@ pub struct World {
 
 fn group() -> Group {
     Group::new(&Membership::new(Generation(0)), 0)
+}
+
+/// What the same answers mean under a map that has given up the replica which was not heard.
+fn after_giving_up(heard: &Heard) -> Heard {
+    let mut membership = Membership::new(Generation(0));
+    heard.missing().iter().for_each(|replica| membership.give_up(replica));
+    Heard { group: Group::new(&membership, 0), ..*heard }
 }
 
 /// All three replicas, and each two.
@@ -281,7 +290,8 @@ impl Search {
         let (heard, notes, ledger) = (world.hear(replicas), world.read_notes(replicas), &world.ledger);
         let read = heard.read().expect("it is a quorum");
         let (rank, latest) = (read.rank(), world.state_at(&heard, read.rank()));
-        if (self.has(Omission::Heeding) && heard.lack(notes, None).is_some())
+        if (self.has(Omission::Heeding)
+            && [heard, after_giving_up(&heard)].iter().all(|it| it.lack(notes, None).is_some()))
             || self.is_ruled_out(world, &heard, latest)
         {
             return;

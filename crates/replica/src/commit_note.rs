@@ -3,6 +3,8 @@
 //! A note that names a state as secured also spares its readers that work. Should one holder be lost, they need not
 //! copy it to a box that may have no room.
 
+use std::cell::Cell;
+
 use fabric::Flush;
 use futures::future::try_join_all;
 use layout::{CommitNote, LocationHint, SLOT_BYTES, Slot, Tier};
@@ -22,8 +24,16 @@ pub(crate) async fn choose(step: &Step, state: Identity) -> Result<(), Fault> {
     let (name, primary) = (state.name(), step.group().primary(state.mark.rank.view));
     step.require_leases()?;
     step.insist_also_on(primary.into());
-    let noted = change(step, primary.into(), name.rank, |note| note.naming(name, false));
-    futures::try_join!(twin::sign_on_primary(step, state), noted)?;
+    let was_named = Cell::new(false);
+    let noted = change(step, primary.into(), name.rank, |note| {
+        was_named.set(note.names(name));
+        note.naming(name, false)
+    });
+    let (signs_first, ()) = futures::try_join!(twin::sign_on_primary(step, state), noted)?;
+    if was_named.get() && signs_first {
+        // Whoever made that choice has signed too. So it may have been that of a twin with the same initials.
+        Box::pin(twin::rule_out_on_primary(step, state)).await?;
+    }
     let word = step.sights.borrow()[primary].note.ok_or(Fault::Silent)?;
     let needs_voucher =
         decode(step, word, name.rank).is_past(name.rank) && name.initials != Initials::default();

@@ -278,6 +278,7 @@ impl Step {
 
     /// A replica that has been found damaged stays so for the rest of the step, unless the step mends it.
     pub(crate) fn note_damage(&self, replica: Replica, answer: Answer) {
+        let answer = answer.without_noise(self.group().generation());
         self.sights.borrow_mut()[replica].summary = None;
         self.heard.borrow_mut().answers[replica] = answer;
     }

@@ -78,6 +78,10 @@ impl Inquiry {
         let link = &step.route(follower).ok()?.lease.link;
         let signature = Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, attempt)?;
         let row = link.read(signature.row, Roll::ROW_BYTES, Flush::No);
+        // The write may replace a twin's signature. On a follower the copy's CAS shows that twin too.
+        if follower == step.group().primary(attempt.rank.view) {
+            link.fence();
+        }
         link.write(signature.address, &signature.word.to_le_bytes(), Flush::No);
         Some(Inquiry { follower, signature, row })
     }
@@ -88,12 +92,29 @@ impl Inquiry {
 }
 
 /// Shows most twins that the primary's note takes for one state, such as two that empty their bucket.
-pub(crate) async fn sign_on_primary(step: &Step, state: Identity) -> Result<(), Fault> {
+/// Returns whether the signature is new there.
+pub(crate) async fn sign_on_primary(step: &Step, state: Identity) -> Result<bool, Fault> {
     let rank = state.mark.rank;
-    match Inquiry::sign(step, step.group().primary(rank.view), state.attempt()) {
+    let primary = step.group().primary(rank.view);
+    match Inquiry::sign(step, primary, state.attempt()) {
         Some(inquiry) if inquiry.finds_twin(step).await? => Err(Box::pin(meet(step, rank)).await),
-        _ => Ok(()),
+        Some(inquiry) => Ok(!inquiry.signature.is_in(step.answer(primary, &inquiry.row).await?)),
+        None => Ok(false),
     }
+}
+
+/// Fails if the primary now holds a twin of `state`. What the step has heard stays as it is.
+pub(crate) async fn rule_out_on_primary(step: &Step, state: Identity) -> Result<(), Fault> {
+    let (look, rank) = (step.beside(step.bucket), state.mark.rank);
+    let primary = step.group().primary(rank.view);
+    look.insist_on(primary.into());
+    look.ask(primary.into());
+    look.hear(primary.into()).await;
+    let has_rank = look.summary(primary).ok_or(Fault::Silent)?.rank() == rank;
+    if has_rank && state.is_twin_of(&look.record(primary, false).await?.header.state) {
+        return Err(Box::pin(meet(step, rank)).await);
+    }
+    Ok(())
 }
 
 /// Signs for `state` on each follower that is worth asking, or else on the primary. Returns whether one of them has

@@ -306,7 +306,7 @@ impl Recipe {
         recipe
     }
 
-    fn put_behind_cards(&mut self, dice: &Dice) {
+    pub fn put_behind_cards(&mut self, dice: &Dice) {
         let flushing = if dice.one_in(4) { Flushing::Needless } else { Flushing::ByRequest };
         self.card = Some(Card { flushing, late_one_in: dice.pick(&[2, 6, 30]) });
         self.faults.extend(some_of(dice, &[Fault::PauseAgent], 2));

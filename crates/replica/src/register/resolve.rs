@@ -39,6 +39,7 @@ pub async fn resolve<E>(
     pause: impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
 ) -> Result<Fate, E> {
     retry.keep_to(floor);
+    retry.is_in_doubt = true;
     proposal.give_up_copying();
     context.stats().doubts += 1;
     let fate = find_out(context, retry, &pause, &proposal, has_met_twin).await?;
@@ -46,6 +47,7 @@ pub async fn resolve<E>(
     if fate != Fate::Unknown && proposal.swap.won() != Some(false) {
         secure(retry, &pause, proposal.state.rank).await?;
     }
+    retry.is_in_doubt = false;
     Ok(fate)
 }
 

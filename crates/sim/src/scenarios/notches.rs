@@ -178,9 +178,8 @@ fn noise_in_the_notes_on_one_box_keeps_no_other_out() {
     serves_after(spoil_notes, |_| Ok(()));
 }
 
-/// docs/known-issues.md. A server meets the noise only after its swap, and only the mender's next tick mends it.
+/// A server meets the noise only after its swap, and only the mender's next tick mends it.
 #[test]
-#[should_panic(expected = "a put ends unknown")]
 fn noise_in_the_notes_leaves_no_later_put_unknown() {
     play_on(patient, async |pool, caller| {
         pool.network.boxes[0].lose_power(&pool.world);

@@ -309,3 +309,29 @@ fn a_label_that_goes_back_gives_way_to_its_twin() {
         require(pool.map().is_some_and(|map| generation(&map) > before), "a generation is given twice")
     });
 }
+
+/// The noise is such that it passes for the summary of some state.
+#[test]
+fn noise_in_a_slot_shows_a_step_no_later_state() {
+    play_on(roomy, async |pool, caller| {
+        let (bucket, primary, _) = lone_key(pool, &caller).await;
+        let generation = pool.map().ok_or("no map")?.group(bucket).generation();
+        let mut noise = std::iter::repeat_with(|| layout::Slot {
+            head: 0,
+            summary: [(); 3].map(|()| pool.world.dice.word()),
+        });
+        let is_later = |slot: &layout::Slot| {
+            slot.remains(&pool.plan.geometry, bucket)
+                .shown_rank()
+                .is_some_and(|it| it.generation() > generation)
+        };
+        let (model, slot) = (box_of(pool, bucket, primary), noise.find(is_later).expect("endless"));
+        overwrite(pool, &model, slot_on(pool, &model, bucket), &slot.to_bytes());
+        let hear = async |step: &replica::Step| {
+            step.hear_all().await;
+            Ok(step.heard().answers[primary])
+        };
+        let answer = in_steps(&caller, bucket, hear).await;
+        require(answer == protocol::Answer::Damaged(protocol::Remains::Nothing), "noise shows a rank")
+    });
+}

@@ -1,6 +1,8 @@
 //! Two servers each do without another box, and the slot on the one that they share goes back amid their writes.
 //! The history judges the answers.
 
+use replica::register;
+
 use super::*;
 
 const GET: Request = Request::Get { key: 1 };
@@ -163,4 +165,63 @@ fn a_hint_in_place_of_a_note_gets_no_write_of_an_earlier_view_acknowledged() {
             race.reads_and_counts_on(&third).await
         },
     );
+}
+
+/// Both twins have the same initials, and the same place for their signatures. Each author misses another follower.
+fn play_namesakes(sleeps_after_swap: bool, also: fn(&mut Recipe), meanwhile: fn(&Race)) {
+    for lagging in [1, 2] {
+        Race::play_on(also, async move |race| {
+            let [] = race.others().await?;
+            let (go_back, acknowledged) = (race.remember_slot().await, Cell::new(0));
+            let write = async |caller: &Caller, author| {
+                let attempt = async |step: &replica::Step| {
+                    register::look(step).await?;
+                    let plan = register::plan(step)?.by_author(author);
+                    let base = step.record_at(plan.base(), false).await?.1.header.state.clone();
+                    let state = plan.next_state(step, base);
+                    let prepared = register::prepare(step, plan, state, layout::Tier::Put, false).await?;
+                    if let register::Outcome::Won(won) = register::propose(step, prepared).await {
+                        let _ = won.commit(step, || (), || acknowledged.update(|it| it + 1)).await;
+                    }
+                    Ok(())
+                };
+                in_steps(caller, race.bucket, attempt).await;
+            };
+            let overtake = async {
+                race.falls_asleep(sleeps_after_swap).await?;
+                sleeps_after_swap.then(&go_back);
+                race.cut(&race.rival, lagging);
+                race.cut(&race.sleeper, 3 - lagging);
+                write(&race.rival, 1 + 255).await;
+                (!sleeps_after_swap).then(&go_back);
+                meanwhile(&race);
+                require(acknowledged.get() == 1, "the rival has failed")
+            };
+            futures::join!(overtake, write(&race.sleeper, 1)).0?;
+            require(acknowledged.get() == 1, "both twins are acknowledged")
+        });
+    }
+}
+
+#[test]
+fn a_twin_that_the_primary_has_forgotten_is_not_acknowledged_for_its_initials() {
+    play_namesakes(true, |_| (), overwrite_rolls);
+}
+
+/// Behind a card, a write may pass the read before it.
+#[test]
+fn no_signature_hides_that_of_a_twin_with_the_same_initials() {
+    let behind_cards = |recipe: &mut Recipe| {
+        recipe.put_behind_cards(&World::new(0, false).dice);
+        recipe.card.iter_mut().for_each(|card| card.late_one_in = 2);
+    };
+    play_namesakes(false, |_| (), |_| ());
+    play_namesakes(false, behind_cards, |_| ());
+}
+
+/// docs/known-issues.md. The later twin is on the primary, and other writes have replaced the signature of the first.
+#[test]
+#[should_panic(expected = "both twins are acknowledged")]
+fn a_twin_that_lands_after_a_long_stall_is_not_acknowledged_for_its_initials() {
+    play_namesakes(false, |_| (), overwrite_rolls);
 }
