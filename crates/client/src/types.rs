@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use layout::{Entry, ValueKind, Version};
-use protocol::Rank;
+use protocol::{Rank, Timeline};
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
 
@@ -58,6 +58,8 @@ pub struct Sight {
     pub rank: Rank,
     /// The key's, if it was present.
     pub version: Option<Version>,
+    /// That of the read's step, or a later one.
+    pub timeline: Timeline,
 }
 
 /// What a get found, and the rank of the state in which it did.
@@ -78,11 +80,10 @@ impl Found {
         Found::Absent(rank)
     }
 
-    /// What a watermark is asked to cover.
-    pub fn sight(&self) -> Sight {
+    pub(crate) fn sight(&self, timeline: Timeline) -> Sight {
         match *self {
-            Found::Present(Item { version, .. }, rank) => Sight { rank, version: Some(version) },
-            Found::Absent(rank) => Sight { rank, version: None },
+            Found::Present(Item { version, .. }, rank) => Sight { rank, version: Some(version), timeline },
+            Found::Absent(rank) => Sight { rank, version: None, timeline },
         }
     }
 

@@ -190,8 +190,8 @@ impl Footprint for Witnessed {
 
 pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> {
     if request.command.name == "get" {
-        let found = store.find(&request.words[1]).await?;
-        return Ok(Witnessed { sight: found.sight(), reply: found.item().into() });
+        let (found, sight) = store.find_and(&request.words[1], client::Server::sight).await?;
+        return Ok(Witnessed { sight, reply: found.item().into() });
     }
     let owned = request.clone();
     let read =

@@ -221,13 +221,21 @@ mod tests {
             let version = self.ask(&request.words[1]).await;
             Ok(Witnessed {
                 reply: Reply::Integer(version.0 as i64),
-                sight: Sight { rank: Rank { seq: u64::MAX, ..Rank::default() }, version: Some(version) },
+                sight: Sight {
+                    rank: Rank { seq: u64::MAX, ..Rank::default() },
+                    version: Some(version),
+                    timeline: Default::default(),
+                },
             })
         }
 
         fn watermark(&self, key: &[u8], _: Recency) -> impl Future<Output = Option<Watermark>> + Unpin {
             self.ask(key).map(|version| {
-                (version.0 % 7 != 1).then_some(Watermark { rank: Rank::default(), version: Some(version) })
+                (version.0 % 7 != 1).then_some(Watermark {
+                    rank: Rank::default(),
+                    version: Some(version),
+                    timeline: Default::default(),
+                })
             })
         }
 

@@ -131,7 +131,7 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
     play(async |pool, caller| {
         let (server, name) = (&caller.server, pool.workload.name(0));
         let (bucket, ..) = lone_key(pool, &caller).await;
-        let sight = async || server.find(&name).await.unwrap().sight();
+        let sight = async || server.sight(&server.find(&name).await.unwrap());
         let (delete, mut covered) = (Request::Delete { key: 0, condition: Condition::Present }, 0);
         // The second time round, the key is absent before and after.
         for _ in 0..2 {
@@ -153,8 +153,11 @@ fn a_watermark_covers_what_is_committed_and_nothing_else() {
             let watermark = server.known_committed(&name, Recency::Latest).await;
             let version =
                 Version::first_of(server.node().map().partition(bucket.partition).floor, uncommitted);
-            let sight =
-                client::internal::Sight { rank: Rank { view, seq: uncommitted }, version: Some(version) };
+            let sight = client::internal::Sight {
+                rank: Rank { view, seq: uncommitted },
+                version: Some(version),
+                timeline: server.node().map().timeline,
+            };
             assert!(!watermark.is_some_and(|it| it.covers(sight)));
         }
         (covered == 2).then_some(()).ok_or("a glance did not cover a key at rest".into())

@@ -91,7 +91,7 @@ fn a_key_that_is_in_the_copy_keeps_its_version_and_its_watermark() {
         let version = sell(&server).await?[3];
         pool.world.sleep(ms(100)).await;
         restore(pool, &copy(pool)).await?;
-        let sight = async || said(server.find(b"seat").await).map(|found| found.sight());
+        let sight = async || said(server.find(b"seat").await).map(|found| server.sight(&found));
         let glance =
             async || server.known_committed(b"seat", Recency::Latest).await.ok_or("no watermark".to_string());
         let watermark = pool.eventually(ms(3000), glance).await?;
@@ -99,6 +99,29 @@ fn a_key_that_is_in_the_copy_keeps_its_version_and_its_watermark() {
         let sold = said(server.put_if("seat", "again", Expiry::Never, Condition::At(version)).await)?;
         require(sold > Some(version), &format!("a put at {version:?} has got {sold:?}"))?;
         require(!watermark.covers(sight().await?), "a later write is covered")
+    });
+}
+
+/// Or a pipeline could answer one read from after the restore, and the next from before it.
+#[test]
+fn a_watermark_from_before_a_restore_covers_no_write_after_it() {
+    play_with_restores(6, async |pool, server| {
+        sell(&server).await?;
+        pool.world.sleep(ms(100)).await;
+        let images = copy(pool);
+        // These generations are above those that the last restore begins.
+        for _ in 0..3 {
+            restore(pool, &copy(pool)).await?;
+            sell(&server).await?;
+            pool.world.sleep(ms(100)).await;
+        }
+        let glance =
+            async || server.known_committed(b"seat", Recency::Latest).await.ok_or("no watermark".to_string());
+        let watermark = pool.eventually(ms(3000), glance).await?;
+        restore(pool, &images).await?;
+        sell(&server).await?;
+        let sight = server.sight(&said(server.find(b"seat").await)?);
+        require(!watermark.covers(sight), &format!("{watermark:?} covers the later {sight:?}"))
     });
 }
 

@@ -30,10 +30,10 @@ fn a_parents_watermark_covers_no_later_write_of_a_key_that_moves() {
                 if done(put(pool, &caller, moves).await).is_ok()
                     && let Ok(found) = server.find(&name).await
                 {
-                    let covering = watermarks.iter().find(|it| it.covers(found.sight()));
+                    let covering = watermarks.iter().find(|it| it.covers(server.sight(&found)));
                     require(
                         covering.is_none(),
-                        &format!("{covering:?} covers the later {:?}", found.sight()),
+                        &format!("{covering:?} covers the later {:?}", server.sight(&found)),
                     )?;
                 }
                 pool.world.sleep(ms(2)).await;
