@@ -30,6 +30,15 @@ impl From<Setback> for Error {
     }
 }
 
+/// `None` if `work` fails, or the box falls silent. A slow one gets as long as it needs.
+pub async fn patiently<T, E>(
+    host: &(dyn Host + 'static),
+    link: &Link,
+    work: impl Future<Output = Result<T, E>>,
+) -> Option<T> {
+    host.unless_silent(link, PATIENCE, work).await?.ok()
+}
+
 pub async fn claim(host: &(dyn Host + 'static), link: &Link) -> Result<Pass, Error> {
     let mut pass = board::claim(host, link).await?;
     if pass.is_none() {

@@ -11,13 +11,13 @@ use layout::{BoxId, Map, MapVersion, Member, Nameplate};
 use protocol::{Deadlock, Disk, Replica, Voters};
 use replica::board;
 
-use super::common::{Error, PATIENCE, claim};
+use super::common::{Error, PATIENCE, claim, patiently};
 use super::evidence::Evidence;
 use super::recruit::Recruit;
 use crate::canvass::{self, Answer, Canvass};
 use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::search::Searcher;
-use crate::session::{Identity, Session};
+use crate::session::{Identity, OPENING_ROUND_TRIPS, Session};
 use crate::wall::time_for_floors;
 
 /// A mender that runs keeps opening sessions of its own, which ends ours. So many attempts in a row may get no search further.
@@ -59,20 +59,21 @@ pub(super) async fn glance_at_all(
     let glance = async |address: &str| {
         let link = Rc::new(host.connect(address).await.ok()?);
         running.borrow_mut().push(address.to_string());
-        let pass = claim(host, &link).await.ok()?;
-        passes.borrow_mut().push((link.clone(), pass));
-        Some(Glance { address: address.into(), identity: Identity::read(&link).await.ok()?, link })
+        let read = async {
+            let pass = claim(host, &link).await?;
+            passes.borrow_mut().push((link.clone(), pass));
+            Ok::<_, Error>(Identity::read(&link).await?)
+        };
+        Some(Glance { address: address.into(), identity: patiently(host, &link, read).await?, link })
     };
-    let patiently = async |address: &str| host.timeout(PATIENCE, glance(address)).await.flatten();
-    let glances = canvass::gather(addresses.iter().cloned().collect(), patiently).await;
+    let glances = canvass::gather(addresses.iter().cloned().collect(), glance).await;
     // While a silent box was waited for, a grace may have revoked the leases on the others.
-    let renew = async |glance: Glance| match host.timeout(PATIENCE, glance.link.read(0, 8, Flush::No)).await?
-    {
-        Ok(_) => Some(glance),
-        Err(_) => patiently(&glance.address).await,
+    let renew = async |it: Glance| match host.timeout(PATIENCE, it.link.read(0, 8, Flush::No)).await? {
+        Ok(_) => Some(it),
+        Err(_) => glance(&it.address).await,
     };
     let glances = join_all(glances.into_iter().map(renew)).await.into_iter().flatten().collect();
-    let canvass = Canvass::of(host, glances, PATIENCE / 2).await;
+    let canvass = Canvass::of(host, glances, PATIENCE).await;
     let passes = passes.take();
     host.timeout(PATIENCE, join_all(passes.iter().map(|(link, pass)| board::revoke(link, [*pass])))).await;
     (canvass, running.take())
@@ -140,8 +141,7 @@ pub async fn recover_map(
     while fruitless < ATTEMPTS_MAX || host.now() < advanced_at + FRUITLESS_MIN {
         join_all(running.iter().map(|address| searcher.enlist(address))).await;
         // No box that runs may be left out, or it would be given up for no reason.
-        let opened = try_join_all(running.iter().map(|address| Session::open(&*host, address)));
-        if let Some(Ok(sessions)) = host.timeout(PATIENCE, opened).await {
+        if let Some(sessions) = open_all(&*host, running.iter()).await {
             let canvass =
                 Canvass::of(&*host, sessions, PATIENCE).await.map_err(|why| Error::Refused(why.into()))?;
             if let Some(outsiders) = open_outsiders(&*host, &canvass, &running).await {
@@ -191,7 +191,15 @@ async fn open_outsiders(
         return None;
     }
     let outsiders = running.iter().filter(|address| !is_member(address) && !is_witness(address));
-    host.timeout(PATIENCE, try_join_all(outsiders.map(|address| Session::open(host, address)))).await?.ok()
+    open_all(host, outsiders).await
+}
+
+async fn open_all(
+    host: &(dyn Host + 'static),
+    addresses: impl Iterator<Item = &String>,
+) -> Option<Vec<Session>> {
+    let limit = PATIENCE * OPENING_ROUND_TRIPS;
+    try_join_all(addresses.map(|address| Session::open_within(host, address, PATIENCE, limit))).await.ok()
 }
 
 /// `None` if a session was lost. `begun_from` is the map that the first attempt to write has found.
@@ -202,8 +210,8 @@ async fn rewrite_labels(
     let Evidence { host, searcher, canvass, .. } = *evidence;
     let believed = || vouched_for(canvass);
     // A box that has not restarted may show a later map than any label that is left.
-    let staged = try_join_all(believed().map(|(.., session)| board::fetch_staged_map(&session.link)));
-    let Some(Ok(staged)) = host.timeout(PATIENCE, staged).await else { return Ok(None) };
+    let fetches = believed().map(|(.., it)| patiently(host, &it.link, board::fetch_staged_map(&it.link)));
+    let Some(staged) = Option::<Vec<_>>::from_iter(join_all(fetches).await) else { return Ok(None) };
     // An attempt that was cut short may have written just enough to look sound. A mender might
     // still never be elected, so what has been begun is finished.
     if !is_deadlocked(canvass) && begun_from.is_none() {
@@ -262,16 +270,18 @@ async fn rewrite_labels(
     map.raise_all_floors(time_for_floors(host));
     map.partitions.iter_mut().for_each(|partition| partition.floor = partition.floor.above_forgotten());
     begun_from.get_or_insert(found.version);
-    let write = async |&(box_id, _, ref session): &(BoxId, Disk, Session)| {
+    let write = async |box_id, session: &Session| {
         if session.found.nameplate.is_none() {
             session.write_nameplate(&Nameplate::of(found, box_id, (canvass.term(), 0), None)).await?;
         }
         session.write_label(box_id, term, &map).await
     };
+    let writes =
+        believed().map(|(box_id, _, session)| patiently(host, &session.link, write(*box_id, session)));
+    let mut written = Option::<()>::from_iter(join_all(writes).await);
     // The recruit comes last, so that no attempt takes it for a disk that has lost its replicas.
-    let written = async {
-        try_join_all(believed().map(write)).await?;
-        try_join_all(recruit.iter().map(|it| it.format(&map))).await
-    };
-    Ok(host.timeout(PATIENCE, written).await.and_then(Result::ok).and(*begun_from))
+    if let Some(recruit) = written.and(recruit) {
+        written = patiently(host, &recruit.session.link, recruit.format(&map)).await;
+    }
+    Ok(written.and(*begun_from))
 }

@@ -10,11 +10,11 @@
 use std::collections::BTreeSet;
 
 use fabric::Host;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use layout::{BoxId, Map, PartitionId};
 use protocol::{BoxSet, Disk, Replica};
 
-use super::common::{Error, PATIENCE};
+use super::common::{Error, patiently};
 use crate::canvass::Canvass;
 use crate::deeds;
 use crate::search::Searcher;
@@ -117,8 +117,8 @@ impl Evidence<'_> {
             Ok(plan) => deeds::heirs(&session.link, &plan, map, box_id.unwrap_or_default()).await,
             Err(_) => Ok(Vec::new()),
         };
-        let all = try_join_all(self.sessions().map(|(box_id, session)| heirs_on(box_id, session)));
-        let Some(Ok(all)) = self.host.timeout(PATIENCE, all).await else { return Ok(None) };
+        let all = self.sessions().map(|(box_id, it)| patiently(self.host, &it.link, heirs_on(box_id, it)));
+        let Some(all) = Option::<Vec<_>>::from_iter(join_all(all).await) else { return Ok(None) };
         let mut heirs = Vec::new();
         for ((box_id, session), found) in self.sessions().zip(all) {
             if !found.is_empty() && !box_id.is_some_and(|it| self.believed.contains(it)) {

@@ -9,7 +9,7 @@ use crate::setback::Setback;
 
 pub struct Recruit<'a> {
     pub box_id: BoxId,
-    session: &'a Session,
+    pub session: &'a Session,
 }
 
 impl<'a> Recruit<'a> {

@@ -133,3 +133,31 @@ fn commit_notes_are_durable_when_their_write_is_answered() {
         Ok(())
     });
 }
+
+/// A look at a box then takes several seconds. No lease would last that long beside a meta that sweeps every 10 ms.
+const MOVE_OPERATOR_AWAY: Event = Do(|story| {
+    kill_all(&story.pool, Role::Meta);
+    super::super::slow::move_away(&story.pool, "operator", ms(700));
+});
+
+stories! {
+    a_disk_is_trusted_from_afar(bare):
+        Put, Down(THIRD), Wait(2000), Restart(OLD), Wait(3000), MOVE_OPERATOR_AWAY, Trust(OLD), Served;
+}
+
+#[test]
+fn a_map_is_recovered_from_afar() {
+    play_on_seeds(2, three, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        story
+            .tell(&[Put, Wait(2000), KillMender, Down(THIRD), Restart(OLD | LAGGING), MOVE_OPERATOR_AWAY])
+            .await?;
+        for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+            flip_two_bits(story.the(OLD), address + 20);
+        }
+        mender::admin::recover_map(pool.operator(), &pool.addresses(), &[])
+            .await
+            .map_err(|it| it.to_string())?;
+        story.tell(&[StartMender, Served]).await
+    });
+}
