@@ -28,13 +28,33 @@ Its notes were above the notches of the restored disks, so those counted as old.
 
 The mender now erases such notes on a disowned disk. An election passes over a map that disowns a majority which has not restarted since it was labelled ([`disowned.rs`](../crates/mender/src/disowned.rs)). The disk is then formatted like any old one.
 
+## Where boots do not tell
+
+These were known from reading. Each was then scripted, and failed.
+
+| case | how it showed | fix |
+|---|---|---|
+| `recover-map` ran without the box, or `trust-disk` with a catalog that knew a later map. Both forgot the box's lineage, for lost maps may have let in any boot. | Gets answered with what the restore had given up. | The lineage stays. The map also keeps its highest floor at that time. Lost maps cannot have a lower one, and an abandoned future has. |
+| The copy was of running boxes, and the box has been out since the restore. Its boot is in both histories. | The same. | A disk is disowned if its map was agreed, and had reached the generation of a floor without that floor. |
+| The same, but the future began too few generations for that, or the floor has risen again since. | Its notes closed the pool. | A page is turned only once it is noted. So a disk is disowned if its notch is over a page beyond the notes of most witnesses, and the others have served on a new floor without it. |
+| An earlier release had only just let the disk in, so its boot may be a mere proposal. | Gets answered with what the restore had given up. | Such a boot is excused only while no floor has risen. |
+| Most boxes restart just as the disk returns, and each map disowns the other's disks. | No mender was elected. | The majority's map wins if its floor is the higher. We had thought that only the catalog could tell. |
+
+**A wrong turn.** With the lineage kept, boxes that lost maps had drained were disowned, for their labels lack them. They now get the same excuse.
+The first scripts of the first row passed without the fix: the box had served long enough for its witnesses to expose the disk.
+
+**Not taken.** To rebuild every box that is out while the two others restart needs no evidence. But it would follow each power loss after which one box is late.
+
 ## What is left
 
-- If most boxes restart just as that disk returns, each map disowns the other's disks, and no mender is elected until that box is stopped. The disks alone cannot tell which history is wanted: a restore that has missed two boxes of three looks the same.
-  The catalog could, which was not built. `a_mender_is_elected_though_a_disk_from_before_a_restore_returns_amid_a_power_loss` is expected to fail.
-- The rule needs a restart between the copy and the restore, or a box that has been let in since. So it misses a copy of running boxes, if that box is also down from the restore until it returns.
-- `recover-map` forgets the boots of the boxes that are out, for lost maps may have let in any. It then takes any disk of theirs.
+All from reading.
 
-**Cost.** Up to 50 bytes of the map for each box that has no active replica. No verb, unless a disk is disowned.
+- Floors come from the clock. If the restore's floor is not the higher, as when it undoes a `recover-map` or its mender's clock is behind, the cases of the table are as before.
+- A box that was copied running is missed if it has turned at most one page since, or most of its notes are out of reach, and its map does not give it away.
+- If the map is recovered straight after the restore, the abandoned future is like any lost map. Where the notch does not show it, its writes may come back, though none that was made since is lost.
+- `trust-disk` on the abandoned disk itself lets it in.
+
+**Cost.** Up to 60 bytes of the map for each box that has no active replica. They follow its end, so the format stays. One more check of the notes for a box that has missed a rise of the floor.
+Such a box counts as old, though it is sound, if one of its witnesses has gone back, another has missed its notes, and the rest are out.
 
 **Tests.** The model's `a_map_disowns_every_disk_of_another_history_and_no_right_one`, and `scenarios/abandoned.rs`.

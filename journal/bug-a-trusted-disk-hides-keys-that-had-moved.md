@@ -10,6 +10,6 @@
 
 **Cost.** The mender reads those children's slots once more.
 
-**What is left.** Only the last doubling is reopened. A replica that has lagged through two, and is then the last one left, hides the keys that the first has moved.
+Only the last doubling is reopened. That is enough, since none [ends before every replica has its children](bug-a-last-replica-hides-keys.md).
 
 **Test.** `a_trusted_disk_from_the_middle_of_a_doubling_hides_no_key`.

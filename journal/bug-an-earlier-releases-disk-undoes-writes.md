@@ -6,6 +6,6 @@
 
 **Cause.** That release's maps have no lineages. So the label named no boot for a box without an active replica, and nothing disowned the disk.
 
-**Fix.** Where a map has no lineage for such a box, its fences show whether the box was opened, as they did before. A disk that such a release left before its first fence still passes.
+**Fix.** Where a map has no lineage for such a box, its fences show whether the box was opened, as they did before. A disk that such a release left before its first fence is [told by its floors](bug-a-disk-from-before-a-restore-returns.md#where-boots-do-not-tell).
 
 **Test.** `a_disk_that_an_earlier_release_left_catching_up_undoes_no_write_after_a_restore`.

@@ -7,4 +7,4 @@ The old disk could then neither fail its check nor pass it.
 
 **Fix.** A box that serves is not judged.
 
-**Test.** `boxes_that_have_restarted_keep_the_notes…`.
+**Test.** `boxes_that_have_restarted_keep_the_notes…`. It first passed without the fix, for the witness-only box kept a third note. It now also runs on three bare boxes, where it fails without it.

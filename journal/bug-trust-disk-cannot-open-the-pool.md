@@ -25,10 +25,13 @@ The first version leapt in the map that also let the boxes in. They had been jud
 
 **Fix.** The box is let in at its own level, without the replicas that it has no slots for. Where that leaves one replica, the partition gets a [blank one](bug-keys-with-one-replica-stay-closed.md).
 The first version kept the box out if that left some partition with none in reach. With two of five boxes down, the command then failed as before, and no tool could use what had been spared.
-Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again. So is a disk from before a doubling beside one replica: that case is open.
+Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again.
+
+A disk from before a doubling is first compared with the one replica that serves, slot by slot (`mender/src/surpass.rs`). It is let in if that one has, for each of the disk's keys, a later state of the key's bucket,
+or the key itself in a parent that will be split again. That reads the slots of both once. Otherwise it stays out, and the mender's log says so: to merge the two would take a doubling of a closed box.
 
 `status` also advised the command where too few labels were left for any election. It now names only `recover-map` there.
 
 **Not taken.** To format the disk would also lose its replicas that still fit. To keep all its writes takes a doubling of a box that is closed.
 
-**Tests.** `a_trusted_disk_from_before_a_doubling_serves`, as an expected failure, and `a_trusted_disk_from_before_a_move_serves`.
+**Tests.** `a_trusted_disk_from_before_a_doubling_serves`, `…_serves_beside_a_replica_that_has_missed_the_split`, `…_keeps_the_keys_that_the_other_replica_lacks`, and `a_trusted_disk_from_before_a_move_serves`.

@@ -18,6 +18,11 @@ impl Map {
         });
     }
 
+    /// Like each partition's, it never falls from one map to the next.
+    pub fn highest_floor(&self) -> Floor {
+        self.partitions.iter().map(|it| it.floor).max().unwrap_or_default()
+    }
+
     /// The highest floor of an `earlier` map that this one has fallen below.
     pub fn floor_to_pass(&self, earlier: &Map) -> Option<u64> {
         let floors = self

@@ -35,15 +35,29 @@ pub struct Map {
     pub timeline: Timeline,
     /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
     pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
-    /// Those of the members that have no active replica, or no boot. Without any, the bytes of a map end before this field. So it
-    /// must stay the last, here and in a label.
+    /// Without any, the bytes of a map end before this field. So it must stay the last, here and in a label.
+    #[serde(skip_serializing_if = "Lineages::is_empty", deserialize_with = "unless_at_end")]
+    pub lineages: Lineages,
+}
+
+/// Which disks a map takes for its members that have no active replica, or no boot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineages {
+    pub(crate) known: BTreeMap<BoxId, Lineage>,
+    /// For those that lost maps may have let in: the highest floor of the map before these. The bytes may end before it too.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unless_at_end")]
-    pub lineages: BTreeMap<BoxId, Lineage>,
+    pub(crate) lost_from: BTreeMap<BoxId, Floor>,
+}
+
+impl Lineages {
+    fn is_empty(&self) -> bool {
+        self.known.is_empty() && self.lost_from.is_empty()
+    }
 }
 
 /// A checksum has covered the bytes, so only their end can be in the way.
-fn unless_at_end<'de, D: Deserializer<'de>>(bytes: D) -> Result<BTreeMap<BoxId, Lineage>, D::Error> {
-    Ok(BTreeMap::deserialize(bytes).unwrap_or_default())
+fn unless_at_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(bytes: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(bytes).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -340,11 +354,14 @@ impl Map {
     /// The parent of a bucket that may be unborn.
     #[inline]
     pub fn parent(&self, child: Bucket) -> Option<Bucket> {
-        let growth = Some(self.partition(child.partition).growth).filter(|it| it.is_splitting())?;
-        Some(Bucket {
-            index: child.index.checked_sub(self.geometry.added_at(growth.level()).start)?,
-            ..child
-        })
+        self.partition(child.partition).growth.is_splitting().then(|| self.last_parent(child))?
+    }
+
+    /// The parent of a bucket that the last doubling has added.
+    #[inline]
+    pub fn last_parent(&self, child: Bucket) -> Option<Bucket> {
+        let children = self.geometry.added_at(self.partition(child.partition).growth.level());
+        Some(Bucket { index: child.index.checked_sub(children.start)?, ..child })
     }
 
     /// The replicas on a box. It has at most one of each partition.

@@ -8,11 +8,12 @@ use std::rc::Rc;
 
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Map, PartitionId, SplitWord, Tier, WorkBoard};
+use layout::{Bucket, Map, Partition, PartitionId, SplitWord, Tier, WorkBoard};
 use protocol::Taken;
-use replica::{Error, Lease, Node, Retry, Step};
+use replica::{Error, Fault, Lease, Node, Retry, Step, register};
 
 use crate::config::Config;
+use crate::scrub::positions;
 use crate::window::steps_in_flight;
 
 /// Only about one CAS on a word wins in each round trip. So a worker takes what it can split at once, and twice as many
@@ -141,6 +142,41 @@ impl<'a> Brood<'a> {
         };
         stream::iter(children).map(split).buffer_unordered(self.in_flight()).try_collect().await
     }
+}
+
+/// Gives each child, which must be born, to the replicas that have missed that.
+pub async fn spread_births(node: &Rc<Node>, config: &Config, partition: PartitionId) -> Result<(), Error> {
+    let Partition { growth, membership, .. } = *node.map().partition(partition);
+    let replicas = membership.members() & positions();
+    let retry = |index| Retry::mending(node, Bucket { partition, index }, config.timeout);
+    let raise = async |step: &Step| {
+        step.insist_on(replicas);
+        step.hear_all().await;
+        register::raise(step, replicas).await
+    };
+    let raise_and_shed = async |index| {
+        retry(index).run(raise).await?;
+        let deadline = node.context.host.now() + config.timeout;
+        Retry::split(node, Bucket { partition, index }, deadline, Tier::Put).await.map(drop)
+    };
+    for run in node.geometry.runs(node.geometry.added_at(growth.level()), CHILDREN_PER_SURVEY) {
+        let survey = async |step: &Step| {
+            step.insist_on(replicas);
+            let slots = step.read_slots(step.reachable() & replicas, run.len() as u32).await;
+            let is_missing = |&index: &u32| {
+                slots.at(index - run.start).any(|(_, slot)| {
+                    let summary = slot.summary(step.geometry(), Bucket { partition, index });
+                    summary.is_none_or(|it| growth.is_before_doubling(it.rank()))
+                })
+            };
+            (slots.replicas() == replicas)
+                .then(|| Vec::from_iter(run.clone().filter(is_missing)))
+                .ok_or(Fault::Silent)
+        };
+        let raises = stream::iter(retry(run.start).run(survey).await?).map(raise_and_shed);
+        raises.buffer_unordered(steps_in_flight(node) / LANES).try_collect::<()>().await?;
+    }
+    Ok(())
 }
 
 /// Those of `count` children, from the step's on, whose slots do not prove them born.

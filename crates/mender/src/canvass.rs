@@ -128,6 +128,12 @@ impl<A: Answer> Canvass<A> {
                 None => {}
             }
         }
+        let links = Vec::from_iter(ours.iter().map(|(box_id, answer)| (*box_id, answer.link())));
+        let checks = ours.iter().zip(&links).map(|((_, it), &own)| {
+            disowned::has_outrun_notes(host, &map, own, it.identity(), &links, patience)
+        });
+        let outrun = join_all(checks).await;
+        ours.iter_mut().zip(outrun).for_each(|((_, it), has)| it.identity_mut().has_outrun_notes = has);
         if A::MAY_WRITE {
             let boxes =
                 Vec::from_iter(ours.iter().map(|(box_id, it)| (*box_id, it.link(), Some(it.identity()))));

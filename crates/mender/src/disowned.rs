@@ -1,23 +1,60 @@
 //! Keeping a disk from a future that a restore has given up from closing the pool. The map [disowns](protocol::lineage)
 //! it, so its replicas do not count. But its map is the newest, and its notes are above the notches of sound disks.
 
-use fabric::{Broken, Flush, Link};
+use std::time::Duration;
+
+use fabric::{Broken, Flush, Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, Label, Map, Series};
 use protocol::Labelled;
+use replica::notch::{self, Patience, Witness};
 
 use crate::session::Identity;
 
-/// The map of a pool that is running in another history than `newest`.
+/// The map of a pool that has gone on in another history than `newest`.
 ///
-/// Its boxes have not restarted since they were labelled, and are a majority. So they have every map that was agreed, and
-/// an election that had heard only them would take the same one.
+/// Its boxes are a majority, so an election that had heard only them would take the same map. And they have not merely gone
+/// back: each has not restarted since it was labelled, or has a floor that `newest` cannot follow.
 pub fn running_beside<'a>(newest: &Map, found: impl Iterator<Item = &'a Identity>) -> Option<&'a Map> {
-    let apart = found.filter(|it| it.found().labelled == Labelled::ThisBoot && it.is_disowned_by(newest));
+    let floor = newest.highest_floor();
+    let has_gone_on = |it: &Identity| {
+        it.found().labelled == Labelled::ThisBoot
+            || it.label.as_ref().is_ok_and(|label| !floor.may_follow(label.map.highest_floor()))
+    };
+    let apart = found.filter(|it| has_gone_on(it) && it.is_disowned_by(newest));
     let labels: Vec<&Label> =
         apart.flat_map(|it| &it.label).filter(|it| it.map.pool() == newest.pool()).collect();
     let map = labels.iter().map(|label| &label.map).max_by_key(|map| map.to_ballot())?;
     map.voters.is_majority(labels.iter().map(|label| label.box_id).collect()).then_some(map)
+}
+
+/// Whether only its notch shows that a disk has served in such a future. `boxes` are all that are in reach.
+pub async fn has_outrun_notes(
+    host: &(dyn Host + 'static),
+    map: &Map,
+    (box_id, link): (BoxId, &Link),
+    found: &Identity,
+    boxes: &[Witness<'_>],
+    patience: Duration,
+) -> bool {
+    // The notch of a box that is open may rise after the notes have been read.
+    let is_suspect = !found.shown.is_open()
+        && found
+            .label
+            .as_ref()
+            .is_ok_and(|it| it.may_have_missed_a_restore(map) && !it.has_forgotten_witnesses(map));
+    let Some(member) = map.member(box_id).filter(|it| is_suspect && !it.witnesses.is_new()) else {
+        return false;
+    };
+    let listed = Vec::from_iter(boxes.iter().copied().filter(|it| member.witnesses.all().contains(it.0)));
+    let patience = Patience { for_enough: patience, for_the_rest: patience };
+    let check = notch::check(host, map, (box_id, link), &listed, patience);
+    let Some(Ok(reading)) = host.timeout(patience.for_enough * 2, check).await else {
+        // It must not be examined without this.
+        link.close();
+        return false;
+    };
+    reading.series.notch(reading.word).is_some_and(|notch| reading.check.is_outrun_by(notch))
 }
 
 /// Erases each note on a disowned disk that is above the notch of its box. A missing note is no answer, so that lets no

@@ -16,8 +16,8 @@ use std::time::Duration;
 use fabric::{Broken, Flush, Host, Link, Ticket};
 use futures::future::try_join3;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::Slot;
 use layout::{Array, BoxId, Bucket, Head, Header, Map, Parsed, Partition, PartitionId, PieceList, Plan};
+use layout::{Slot, State};
 use meta::sweep;
 use protocol::{Generation, Rank, Replica, ReplicaSet};
 use replica::PieceReader;
@@ -74,6 +74,16 @@ pub enum Shown {
 
 /// For a slot without a summary. Noise passes a head's own check too often, so that alone shows nothing.
 pub async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Shown, Broken> {
+    Ok(match state_in(link, plan, bucket, slot).await? {
+        Some(state) => Shown::Sound(state.rank),
+        None => Shown::Damaged(
+            slot.remains(&plan.geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head)),
+        ),
+    })
+}
+
+/// `None` unless the slot has a sound record.
+pub async fn state_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Result<Option<State>, Broken> {
     let geometry = &plan.geometry;
     if let Some(Head::Record { extent, .. }) = Head::from_word(slot.head, geometry, bucket)
         && plan.segment_of(extent).is_some()
@@ -86,10 +96,10 @@ pub async fn rank_in(link: &Link, plan: &Plan, bucket: Bucket, slot: Slot) -> Re
             parsed = Header::parse(geometry, bucket, slot.head, &reader.read(&bytes, drop).await?);
         }
         if let Parsed::Sound(header) = parsed {
-            return Ok(Shown::Sound(header.state.rank));
+            return Ok(Some(header.state));
         }
     }
-    Ok(Shown::Damaged(slot.remains(geometry, bucket).shown_rank().filter(|_| !Head::is_folded(slot.head))))
+    Ok(None)
 }
 
 /// Searches those of a box's replicas whose level is in doubt.

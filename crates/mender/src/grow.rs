@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use fabric::Flush;
 use futures::future::{Either, join_all, select, try_join_all};
+use futures::{StreamExt, stream};
 use layout::{BoxId, Bucket, LevelLimit, Map, Partition, PartitionId, Scratch};
 use replica::{Fault, Step};
 
 use crate::bear::{self, Brood};
 use crate::leader::Leader;
+use crate::scrub::positions;
 use crate::setback::Setback;
 use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
 
@@ -234,7 +236,10 @@ async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
 async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let lacks_room = begin_some(leader, level).await?;
     let map = leader.node.map();
-    let broods = Brood::all(&leader.node, leader.config, &map);
+    let generation = |map: &Map, id| map.partition(id).membership.generation();
+    let is_borne = |map: &Map, id| leader.borne.borrow().get(&id) == Some(&generation(map, id));
+    let mut broods = Brood::all(&leader.node, leader.config, &map);
+    broods.retain(|brood| !is_borne(&map, brood.partition()));
     let splitting: Vec<_> = broods.iter().map(Brood::partition).collect();
     await_fences(leader, &splitting).await;
 
@@ -252,16 +257,28 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         outcomes
     };
     let outcomes = widen_meanwhile(leader, map.level(), finish_all).await;
-    let finished: Vec<_> =
-        splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
+    let borne = splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok());
+    leader.borne.borrow_mut().extend(borne.map(|(&id, _)| (id, generation(&map, id))));
+    let can_end = |&(id, partition): &(_, &Partition)| {
+        let replicas = partition.membership.members() & positions();
+        partition.growth.is_splitting()
+            && is_borne(&map, id)
+            && (leader.present(partition) & partition.membership.active()).includes(replicas)
+    };
+    let spread = async |(id, _)| bear::spread_births(&leader.node, leader.config, id).await.map(|()| id);
+    let spreads = stream::iter(map.each_partition().filter(can_end)).map(spread).buffered(PARTITIONS_AT_ONCE);
+    let spreads: Vec<_> = widen_meanwhile(leader, map.level(), spreads.collect()).await;
+    let mut finished = Vec::from_iter(spreads.iter().flatten().copied());
     if finished.is_empty() {
-        outcomes.into_iter().collect::<Result<(), _>>()?;
+        outcomes.into_iter().chain(spreads.into_iter().map(|it| it.map(drop))).collect::<Result<(), _>>()?;
         return if lacks_room { Err(NO_ROOM) } else { Ok(false) };
     }
     // Only this duty changes a partition's level, so each is still at the one that was split.
+    // But a later generation may have given up the replicas on which a child was found born.
     let end = |map: &mut Map| {
+        finished.retain(|&id| is_borne(map, id));
         finished.iter().for_each(|&id| map.partition_mut(id).growth.end());
-        true
+        !finished.is_empty()
     };
     leader.publish(end).await?;
     if leader

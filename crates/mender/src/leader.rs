@@ -51,6 +51,8 @@ pub struct Leader<'a> {
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
     /// The incoming replicas that are about to [take over](crate::handover).
     pub handovers: RefCell<BTreeMap<PartitionId, Handover>>,
+    /// In which generation all children of each partition have been found born.
+    pub borne: RefCell<BTreeMap<PartitionId, Generation>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
     /// When something was last seen to be written, changed in the map, or out of order.
@@ -79,6 +81,7 @@ impl<'a> Leader<'a> {
             waiting,
             caught_up,
             handovers: RefCell::default(),
+            borne: RefCell::default(),
             changed,
             stirred_at,
         }

@@ -5,7 +5,7 @@
 //!
 //! | module | duty |
 //! |---|---|
-//! | `admit`, `vet`, `forgotten` | finds boxes that are back, and lets them in |
+//! | `admit`, `vet`, `surpass`, `forgotten` | finds boxes that are back, and lets them in |
 //! | `tick`, `lists` | turns each notch's page, keeps its notes, and chooses its witnesses |
 //! | `activate` | fences old generations, and activates replicas |
 //! | `slow`, `pace` | finds a third box that is too slow to wait for |
@@ -63,6 +63,7 @@ mod session;
 mod setback;
 mod slow;
 mod stand_in;
+mod surpass;
 mod tally;
 mod tasks;
 mod tick;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use layout::{BoxId, Map, Member, Partition, PartitionId, Site};
-use protocol::Replica;
+use protocol::{Replica, ReplicaSet};
 
 use crate::placement::Move;
 
@@ -41,14 +41,15 @@ fn misfits(map: &Map, box_id: BoxId, level: u8, lacking: &[PartitionId]) -> Vec<
 }
 
 /// Whether [`cut_to_fit`] would leave each partition a replica on a box that `is_in`. Any other may be lost, or be cut in
-/// its turn, and then this disk has the last copy. A disk from before a doubling needs two, for one alone may lack the
-/// child that a key has moved to.
+/// its turn, and then this disk has the last copy. A disk from before a doubling needs two, or one that it is
+/// [`surpassed_by`](crate::surpass).
 pub fn can_cut(
     map: &Map,
     box_id: BoxId,
     level: u8,
     lacking: &[PartitionId],
     is_in: impl Fn(BoxId) -> bool,
+    surpassed_by: impl Fn(PartitionId) -> Option<Replica>,
 ) -> bool {
     misfits(map, box_id, level, lacking).into_iter().all(|(id, own)| {
         let partition = map.partition(id);
@@ -56,8 +57,11 @@ pub fn can_cut(
             let may_be_blank = site.has_moved() && partition.membership.trusted().contains(replica);
             replica != own && replica != Replica::Incoming && is_in(site.box_id) && !may_be_blank
         };
-        let needed = if level < partition.growth.level() { 2 } else { 1 };
-        own == Replica::Incoming || partition.replicas().filter(|&it| has_keys(it)).count() >= needed
+        let others =
+            ReplicaSet::of(|replica| partition.site(replica).is_some_and(|site| has_keys((replica, site))));
+        let is_one_enough =
+            level >= partition.growth.level() || surpassed_by(id).is_some_and(|it| others.contains(it));
+        own == Replica::Incoming || others.len() >= if is_one_enough { 1 } else { 2 }
     })
 }
 

@@ -13,6 +13,7 @@ use crate::leader::Leader;
 use crate::scrub::{positions, read_run};
 use crate::session::{Session, Standing};
 use crate::setback::Setback;
+use crate::surpass;
 
 const PARTITIONS_IN_FLIGHT_MAX: usize = 8;
 const BUCKETS_IN_FLIGHT_MAX: usize = 32;
@@ -23,6 +24,16 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
         for (box_id, session) in leader.council.sessions() {
             if session.standing.get() == Standing::Unbelieved && !jobs.has(box_id) {
                 jobs.start(box_id, async move {
+                    if session.is_deferred.get()
+                        && matches!(surpass::compare(&leader.council, box_id, &session).await, Ok(false))
+                    {
+                        let advice = "start their third box, or stop this one and give both up with `ppool salvage --lost`";
+                        tracing::error!(
+                            session.address,
+                            "a disk from before a doubling has keys that the other replica lacks; {advice}"
+                        );
+                        leader.host().sleep(leader.config.timeout).await;
+                    }
                     if vet(leader, box_id, &session).await == Err(Error::Corrupt) {
                         let advice =
                             "bring back its newer disk, start it on an empty file, or give it up with `ppool replace-box --lost`";

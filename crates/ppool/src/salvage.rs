@@ -90,7 +90,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if unlisted > 0 {
             say!("{unlisted} more are lost; run this again")?;
         }
-        ensure!(is_all_judged, "buckets that lack a box were not judged, and may be lost too; run this again once `ppool status` says healthy");
+        ensure!(
+            is_all_judged,
+            "buckets that lack a box were not judged, and may be lost too; run this again once `ppool status` says healthy. \
+             Keys that have lost two boxes for good need `ppool salvage --lost ADDRESS` first, and `ppool status` names those"
+        );
         Ok(if unlisted > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     })
 }

@@ -77,6 +77,17 @@ impl Floor {
         Floor { height: (self.height + FORGOTTEN_MAX).min(HIGHEST), ..self }
     }
 
+    /// Whether a map with this floor may descend from one with the `other`.
+    pub fn may_follow(self, other: Floor) -> bool {
+        self.height >= other.height
+    }
+
+    /// Whether an agreed map that is in this `generation` on the `other` floor is of another history. In this floor's own,
+    /// that generation has it too, or a higher one.
+    pub fn was_passed_by(self, other: Floor, generation: Generation) -> bool {
+        !other.may_follow(self) && generation >= self.since
+    }
+
     /// What the versions of a state with this seq are made from.
     #[inline]
     pub fn plus(self, seq: u64) -> u64 {

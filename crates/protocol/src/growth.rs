@@ -21,12 +21,17 @@
 //! **Any two replicas show a doubling that has keys.** Nobody bears a child or gives it keys before they have seen the
 //! doubling **announced**: some child of it has a committed state, if only an empty, unborn one. So if its map is lost,
 //! whether it is taken up cannot depend on which two replicas are searched, unless it holds nothing.
+//!
+//! **A key that had three copies keeps them,** so that a last replica hides none. Any later state of the parent may reach a
+//! replica that has missed the child. So the parent drops keys only once the child is [spread](Taken::is_spread), unless
+//! room is short, and the doubling ends only once all children are.
 
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Heard, Write};
 use crate::membership::Membership;
 use crate::rank::{Generation, Rank};
+use crate::replica::Replica;
 
 /// What the map says of a partition's buckets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,7 +82,7 @@ impl Growth {
         self.is_splitting = self.level > 0;
     }
 
-    /// Call it once every child is [born](Taken::is_born).
+    /// Call it once every child is [born](Taken::is_born) and [spread](Taken::is_spread).
     pub fn end(&mut self) {
         self.is_splitting = false;
     }
@@ -124,12 +129,21 @@ impl Frozen {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Taken {
     is_born: bool,
+    is_spread: bool,
 }
 
 impl Taken {
     /// Judges the child's state at `rank`.
     pub fn shown_by(heard: &Heard, rank: Rank, is_unborn: bool) -> Option<Taken> {
-        heard.is_committed(rank).then_some(Taken { is_born: !is_unborn })
+        let is_spread = heard
+            .holding(|vote| vote.rank >= rank)
+            .includes(heard.group.members().without(Replica::Incoming));
+        heard.is_committed(rank).then_some(Taken { is_born: !is_unborn, is_spread })
+    }
+
+    /// Whether no replica lacks that state.
+    pub fn is_spread(self) -> bool {
+        self.is_spread
     }
 
     /// Whether the parent may drop all the keys that move.

@@ -9,6 +9,13 @@
 //!
 //! A box is labelled before it is let in, with maps that may never be agreed. So its label alone does not say under which
 //! boot it was opened. Its nameplate does, for that gets the version of an agreed map just before the box is opened.
+//!
+//! Boots do not tell in two cases. Both use that a restore raises every [floor](crate::floor), and that no floor falls.
+//!
+//! - **Maps have been lost,** and may have let in any boot. They all follow the map that is left. So an unknown boot counts
+//!   only on a disk whose floors have [reached](crate::Floor::may_follow) that map's.
+//! - **The box was copied running,** and has been out since the restore, so its boot is in both histories. But its disk has
+//!   [passed by](crate::Floor::was_passed_by) a rise of the floor, or its notch has [outrun](crate::witness::Check::is_outrun_by) its notes.
 
 use serde::{Deserialize, Serialize};
 

@@ -182,6 +182,11 @@ impl Check {
             || (self.is_serving && !self.witnesses.is_new() && self.witnesses.can_note(self.answered))
     }
 
+    /// Whether the `notch` of a box that nobody uses is higher than these notes allow. Then a witness has gone back without it.
+    pub fn is_outrun_by(&self, notch: Notch) -> bool {
+        self.is_complete() && notch > self.highest.ceiling()
+    }
+
     /// Judges the `notch`, which must have been read after all the notes.
     pub fn conclude(self, notch: Option<Notch>) -> Verdict {
         match notch {

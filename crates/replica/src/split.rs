@@ -10,6 +10,7 @@ use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
 use protocol::{Frozen, Rank, Taken, View};
 
 use crate::lease::Lease;
+use crate::node::Era;
 use crate::secure::secure_read;
 use crate::step::{Blobs, Fault, Step};
 use crate::write::{advance, look, plan, reach};
@@ -58,6 +59,12 @@ impl Split {
 
     pub fn is_born(&self) -> bool {
         self.taken.as_ref().is_some_and(|(taken, _)| taken.is_born())
+    }
+
+    /// Whether the parent should drop what the child has taken.
+    pub(crate) fn may_shed(&self, era: &Era) -> bool {
+        self.taken.as_ref().is_some_and(|(taken, _)| taken.is_spread())
+            || era.leases().any(|it| it.is_short())
     }
 
     fn moves(&self, step: &Step, entry: &Entry) -> bool {

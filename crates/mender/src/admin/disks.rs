@@ -46,11 +46,12 @@ fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
     has_data(box_id) && map.replicas_on(box_id).any(waits)
 }
 
-/// Whether a box's vote is needed, and all voters are there, so that no wait would bring an election.
+/// Whether a box's vote is needed, and no wait would bring an election: all voters are there, or some may be lost for good.
 fn holds_up_election(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
     let voters = canvass.map.voters;
     canvass.roll().count(voters) == Err(Deadlock::Unchecked)
-        && voters.all().iter().all(|it| found(canvass, it).is_some())
+        && (voters.all().iter().all(|it| found(canvass, it).is_some())
+            || super::remnants::advice(canvass).is_some())
         && (voters.all() & canvass.roll().believed()).contains(box_id)
 }
 
@@ -150,7 +151,7 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
         }
         Err(refuse(
             "the box is trusted until it restarts, but no mender has let it in yet; is one running? \
-             A disk from before a move or a doubling also waits until the other replicas of those keys serve",
+             A disk from before a move or a doubling also waits until another replica has its keys, as the mender's log says",
         ))
     };
     host.timeout(PATIENCE * LOOKS_MAX / 5, plead)

@@ -8,7 +8,7 @@ use super::growth::start_growing_mender;
 use super::timelines::play_unaudited;
 use super::transactions::another_server;
 use super::*;
-use crate::forks::{copy, restore};
+use crate::forks::{Images, copy, restore};
 
 fn seats() -> impl Iterator<Item = String> {
     (0..16).map(|number| format!("seat {number}"))
@@ -49,7 +49,7 @@ fn four_partitions(recipe: &mut Recipe) {
 }
 
 /// Writes "copied", copies the stopped boxes, and writes "given up" once they serve again.
-async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<crate::forks::Images, String> {
+async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<Images, String> {
     write_all(pool, server, "copied").await?;
     pool.world.sleep(ms(100)).await;
     let images = copy(pool);
@@ -61,19 +61,34 @@ async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<crate::forks
     Ok(images)
 }
 
+/// If the third box `stays_out`, no mender hears of it.
+async fn restore_but_for_the_third(pool: &Rc<Pool>, images: &Images, stays_out: bool) -> Result<(), String> {
+    let cut_off = upon(pool, move |pool, access, _| {
+        let is_aimed =
+            Rc::ptr_eq(access.target, &pool.network.boxes[2]) && pool.map_on(access.target).is_none();
+        (is_aimed && stays_out).then(|| access.target.process().pause_until(pool.world.now() + ms(60_000)));
+        is_aimed
+    });
+    restore(pool, images).await;
+    cut_off.await
+}
+
+async fn begin_terms(pool: &Rc<Pool>, count: usize) -> Result<(), String> {
+    for _ in 0..count {
+        let term = pool.map().ok_or("no map")?.term;
+        kill_all(pool, Role::Mender);
+        pool.start(Role::Mender);
+        await_map(pool, "no new term", |map| map.term > term).await?;
+    }
+    Ok(())
+}
+
 /// After a restore all is written anew. Then one box starts on the disk that it had before. If it `was_down`, it has not
 /// served since. Returns that box.
 async fn bring_back_a_disk(pool: &Rc<Pool>, server: &Server, was_down: bool) -> Result<Rc<ModelBox>, String> {
     let (images, model) = (outlive_a_copy(pool, server).await?, pool.network.boxes[2].clone());
     let abandoned = image_of(&model);
-    let cut_off = upon(pool, move |pool, access, _| {
-        let is_aimed =
-            Rc::ptr_eq(access.target, &pool.network.boxes[2]) && pool.map_on(access.target).is_none();
-        (is_aimed && was_down).then(|| access.target.process().pause_until(pool.world.now() + ms(60_000)));
-        is_aimed
-    });
-    restore(pool, &images).await;
-    cut_off.await?;
+    restore_but_for_the_third(pool, &images, was_down).await?;
     write_all(pool, server, "restored").await?;
     pool.world.sleep(ms(500)).await;
     undoes_nothing(pool, server, &model, abandoned).await.map(|()| model)
@@ -118,7 +133,12 @@ fn a_disk_that_was_not_yet_fenced_before_a_restore_undoes_no_later_write() {
 
 #[test]
 fn a_disk_that_an_earlier_release_left_catching_up_undoes_no_write_after_a_restore() {
-    bring_back_a_disk_that_was_catching_up(true, |map| map.lineages.clear());
+    bring_back_a_disk_that_was_catching_up(true, |map| map.lineages = Default::default());
+}
+
+#[test]
+fn a_disk_that_an_earlier_release_had_only_just_let_in_undoes_no_write_after_a_restore() {
+    bring_back_a_disk_that_was_catching_up(false, |map| map.lineages = Default::default());
 }
 
 fn bring_back_a_disk_that_was_catching_up(was_fenced: bool, relabel: fn(&mut Map)) {
@@ -176,6 +196,120 @@ fn a_disk_from_before_a_restore_does_not_pass_for_one_that_is_catching_up() {
     });
 }
 
+#[test]
+fn a_disk_from_before_a_restore_undoes_no_write_though_the_map_was_recovered_without_it() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        let (abandoned, boxes) = (lose_the_third_after_a_restore(pool, &server).await?, &pool.network.boxes);
+        kill_all(pool, Role::Mender);
+        for address in layout::Label::place(pool.recipe.region_bytes).addresses {
+            flip_two_bits(&boxes[1], address + 20);
+        }
+        restart(pool, &boxes[..2]);
+        recover_without(pool, &[]).await?;
+        pool.start(Role::Mender);
+        undoes_nothing(pool, &server, &boxes[2], abandoned).await?;
+        all_are(pool, &server, "restored").await
+    });
+}
+
+/// It goes before its notch has passed that of the disk which the restore has replaced. Returns that disk.
+async fn lose_the_third_after_a_restore(pool: &Rc<Pool>, server: &Server) -> Result<Vec<u8>, String> {
+    let (images, model) = (outlive_a_copy(pool, server).await?, &pool.network.boxes[2]);
+    let abandoned = image_of(model);
+    restore(pool, &images).await;
+    write_all(pool, server, "restored").await?;
+    all_active(pool).await?;
+    model.lose_power(&pool.world);
+    pool.world.sleep(ms(OUTLASTS_THE_FUTURE_MS)).await;
+    Ok(abandoned)
+}
+
+/// By then the notes on an abandoned disk are no longer above the notches of the restored ones.
+const OUTLASTS_THE_FUTURE_MS: usize = 8000;
+
+/// The catalog knows a later map than the two boxes that elect. The disk returns before its replicas are given up.
+#[test]
+fn a_disk_from_before_a_restore_does_not_pass_for_one_that_missed_maps_have_let_in() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        let (abandoned, boxes) = (lose_the_third_after_a_restore(pool, &server).await?, &pool.network.boxes);
+        begin_terms(pool, 4).await?;
+        let old = Vec::from_iter(boxes[..2].iter().map(|model| (model, image_of(model))));
+        begin_terms(pool, 4).await?;
+        for (model, image) in old {
+            roll_back(pool, model, image);
+            model.boot(&pool.world);
+        }
+        let has_leapt = upon(pool, |pool, access, _| {
+            let strikes = map_staged(access).is_some_and(|map| map.version.0 > layout::TRUST_MAPS_LEAP);
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        let comes_back = async {
+            has_leapt.await?;
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+            undoes_nothing(pool, &server, &boxes[2], abandoned).await
+        };
+        let addresses = pool.addresses();
+        let pleas =
+            boxes[..2].iter().map(|it| mender::admin::trust_disk(pool.operator(), &addresses, &it.address));
+        let (trusted, came_back) = futures::join!(futures::future::try_join_all(pleas), comes_back);
+        came_back.and(trusted.map_err(|it| it.to_string()))?;
+        all_are(pool, &server, "restored").await
+    });
+}
+
+/// Its disk has the boot that the restored map knows.
+#[test]
+fn a_box_that_was_copied_running_and_is_out_since_the_restore_undoes_no_write() {
+    bring_back_a_disk_that_was_copied_running(3, "restored", |_| {});
+}
+
+#[test]
+fn a_box_that_was_copied_running_brings_back_no_write_that_a_restore_has_given_up() {
+    bring_back_a_disk_that_was_copied_running(0, "copied", |_| {});
+}
+
+/// The restored pool's generations pass those of the abandoned disk.
+#[test]
+fn a_box_that_was_copied_running_undoes_no_write_after_a_power_loss() {
+    bring_back_a_disk_that_was_copied_running(3, "restored", |pool| restart(pool, &pool.network.boxes[..2]));
+}
+
+#[test]
+fn a_box_that_was_copied_running_undoes_no_write_though_its_notes_are_lost() {
+    bring_back_a_disk_that_was_copied_running(3, "restored", |pool| {
+        let series = pool.map().and_then(|map| map.series(id(2))).expect("the box is a member");
+        pool.network.boxes[..2].iter().for_each(|model| model.damage(series.note_address(), 0));
+    });
+}
+
+/// Each of the `restarts` of another box begins a generation that the restore gives up.
+fn bring_back_a_disk_that_was_copied_running(restarts: usize, last: &'static str, meanwhile: fn(&Pool)) {
+    play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
+        write_all(pool, &server, "copied").await?;
+        pool.world.sleep(ms(1000)).await;
+        let (images, model) = (copy(pool), &pool.network.boxes[2]);
+        for turn in 0..3 {
+            restart(pool, pool.network.boxes.first().filter(|_| turn < restarts));
+            pool.world.sleep(ms(1500)).await;
+            write_all(pool, &server, "given up").await?;
+        }
+        let abandoned = image_of(model);
+        restore_but_for_the_third(pool, &images, true).await?;
+        all_are(pool, &server, "copied").await?;
+        if last != "copied" {
+            write_all(pool, &server, last).await?;
+        }
+        meanwhile(pool);
+        pool.world.sleep(ms(pool.world.dice.pick(&[2000, OUTLASTS_THE_FUTURE_MS]))).await;
+        roll_back(pool, model, abandoned);
+        model.boot(&pool.world);
+        let is_back = async || await_map(pool, "the box stays out", |map| serves(map, model)).await;
+        pool.eventually(ms(10_000), is_back).await?;
+        all_are(pool, &server, last).await
+    });
+}
+
 /// Its notes of the other boxes are above their notches, and its label has the highest ballot.
 #[test]
 fn keys_are_served_beside_a_disk_from_before_a_restore() {
@@ -199,9 +333,8 @@ fn a_mender_is_elected_beside_a_disk_from_before_a_restore() {
     elect_beside_an_abandoned_map(false);
 }
 
-/// A known issue. Each map disowns the other's disks, and no box shows which of them has served last.
+/// Each map disowns the other's disks, and only their floors show which of them has served last.
 #[test]
-#[should_panic(expected = "gets end as [Err(Unavailable)")]
 fn a_mender_is_elected_though_a_disk_from_before_a_restore_returns_amid_a_power_loss() {
     elect_beside_an_abandoned_map(true);
 }
@@ -209,12 +342,7 @@ fn a_mender_is_elected_though_a_disk_from_before_a_restore_returns_amid_a_power_
 fn elect_beside_an_abandoned_map(all_restart: bool) {
     play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
         let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
-        for _ in 0..8 {
-            let term = pool.map().ok_or("no map")?.term;
-            kill_all(pool, Role::Mender);
-            pool.start(Role::Mender);
-            await_map(pool, "no new term", |map| map.term > term).await?;
-        }
+        begin_terms(pool, 8).await?;
         let abandoned = image_of(model);
         restore(pool, &images).await;
         write_all(pool, &server, "restored").await?;
@@ -388,7 +516,13 @@ fn boxes_that_return_after_recover_map_with_a_larger_index_are_let_in() {
 /// Their sessions still have the labels from before their restart, which the map has since come to disown.
 #[test]
 fn boxes_that_have_restarted_keep_the_notes_that_expose_an_old_disk() {
-    play(async |pool, caller| {
+    restart_both_before_one_goes_back(|_| ());
+    // Here no other note exposes it.
+    restart_both_before_one_goes_back(|recipe| recipe.has_witness_boxes = false);
+}
+
+fn restart_both_before_one_goes_back(adjust: fn(&mut Recipe)) {
+    play_on(adjust, async |pool, caller| {
         let (old, others) = pool.network.boxes[..3].split_first().expect("there are three");
         let image = image_of(old);
         for model in others {

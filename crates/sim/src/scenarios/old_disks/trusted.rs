@@ -1,5 +1,7 @@
 //! An operator trusts a disk that is older than the map, or than the index.
 
+use std::time::Duration;
+
 use super::super::answers::said;
 use super::super::growth::{
     first_key_in, has_doubled, leave_a_child_unborn, one_partition_of_many_keys, start_growing_mender,
@@ -96,9 +98,8 @@ fn a_trusted_disk_from_the_middle_of_a_doubling_hides_no_key() {
     });
 }
 
-/// A known issue. The disk has records where the map has slots.
+/// The disk has records where the map has slots.
 #[test]
-#[should_panic(expected = "no mender has let it in")]
 fn a_trusted_disk_from_before_a_doubling_serves() {
     play_on(with_many_keys, async |pool, caller| {
         let story = Story::new(pool, caller, Replica::POSITIONS);
@@ -132,5 +133,163 @@ fn two_trusted_disks_from_before_a_doubling_erase_no_key() {
         story.tell(&[Wait(3000), Up(THIRD), Wait(5000)]).await?;
         let found = server.with_timeout(ms(5000)).get("seat").await.map(|item| item.map(|it| it.value));
         require(found.iter().all(|it| *it == Some("sold".into())), &format!("a get answers with {found:?}"))
+    });
+}
+
+fn five_with_room(recipe: &mut Recipe) {
+    make_roomy(recipe, 5, 1);
+    (recipe.more_witness_boxes, recipe.geometry.buckets_per_partition) = (2, 1);
+    (recipe.mender.levels_max, recipe.client.timing.reconnect_every) = (0, ms(40));
+}
+
+fn seats() -> impl Iterator<Item = String> {
+    (0..16).map(|number| format!("seat {number}"))
+}
+
+async fn sell_all(server: &client::Server) -> Result<(), String> {
+    for seat in seats() {
+        said(server.put(seat, "sold").await)?;
+    }
+    Ok(())
+}
+
+/// Returns how many gets were answered.
+async fn none_is_absent(server: &client::Server) -> Result<usize, String> {
+    let found = server.with_timeout(ms(5000)).multi_get(&Vec::from_iter(seats())).await;
+    let absent = found.iter().flatten().filter(|it| it.is_none()).count();
+    require(absent == 0, &format!("{absent} keys are absent")).map(|()| found.iter().flatten().count())
+}
+
+/// Starts a mender that doubles up to `levels_max`. Once the first parent has shed its keys, these `buckets` on `model` are
+/// as if it had missed every swap of that doubling, and the mender takes a `nap`.
+async fn lag_through_a_doubling(
+    pool: &Rc<Pool>,
+    model: &Rc<ModelBox>,
+    buckets: &'static [u32],
+    levels_max: u8,
+    nap: Duration,
+) -> Result<(), String> {
+    let (model, before) = (model.clone(), std::cell::OnceCell::new());
+    let map = pool.map().ok_or("no map")?;
+    let (.., site) =
+        map.find(&model.address).and_then(|it| map.replicas_on(it).next()).ok_or("no replica")?;
+    kill_all(pool, Role::Mender);
+    let mender = start_dogged_mender(pool, |config| config.levels_max = levels_max);
+    let shed_at = std::cell::OnceCell::new();
+    upon(pool, move |pool, access, _| {
+        if before.get().is_none() && map_written(access).is_none_or(|map| map.level() == 0) {
+            return false;
+        }
+        let image = before.get_or_init(|| {
+            let wakes_at = pool.world.now() + ms(3000);
+            pool.with_role(Role::Meta).iter().for_each(|meta| meta.process.pause_until(wakes_at));
+            image_of(&model)
+        });
+        let ends = header_on(pool, &model, Bucket::default())
+            .is_some_and(|it| it.state.entries.len() < seats().count());
+        // The rest of that swap's frame must have landed.
+        let ends = ends && *shed_at.get_or_init(|| pool.world.now()) < pool.world.now();
+        ends.then(|| mender.process.pause_until(pool.world.now() + nap));
+        for slot in buckets.iter().filter(|_| ends).map(|&index| pool.plan.slot(site.array, index)) {
+            model.overwrite(slot, &image[slot as usize..][..layout::SLOT_BYTES]);
+        }
+        ends
+    })
+    .await
+}
+
+#[test]
+fn a_last_replica_that_has_lagged_through_doublings_hides_no_key() {
+    for doublings in [1, 2] {
+        play_unaudited(4, five_with_room, async move |pool, caller| {
+            let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));
+            sell_all(&server).await?;
+            story.tell(&[Wait(2000)]).await?;
+            let lagging = story.the(LAGGING).clone();
+            drop(upon(pool, move |pool, access, _| {
+                let begins = map_written(access).is_some_and(|map| map.level() == 2);
+                begins.then(|| lagging.process().pause_until(pool.world.now() + ms(60_000))).is_some()
+            }));
+            lag_through_a_doubling(pool, story.the(LAGGING), &[0, 1], doublings, ms(0)).await?;
+            let has_begun = |map: &Map| map.level() == doublings;
+            pool.eventually(ms(30_000), async || await_map(pool, "no doubling", has_begun).await).await?;
+            story.tell(&[Wait(10_000)]).await?;
+            story
+                .tell(&[Down(OLD | THIRD), Restart(LAGGING), Wait(3000), GiveUp(OLD | THIRD), Wait(3000)])
+                .await?;
+            require(none_is_absent(&server).await? == seats().count(), "keys stay closed")
+        });
+    }
+}
+
+/// `LAGGING` has dropped the keys that move, and has missed the birth of their child. So only the old disk has them.
+#[test]
+fn a_trusted_disk_from_before_a_doubling_keeps_the_keys_that_the_other_replica_lacks() {
+    trust_beside_a_replica_that_has_missed(&[1], &[Up(THIRD), Wait(5000)]);
+}
+
+#[test]
+fn a_trusted_disk_from_before_a_doubling_serves_beside_a_replica_that_has_missed_the_split() {
+    trust_beside_a_replica_that_has_missed(&[0, 1], &[]);
+}
+
+fn trust_beside_a_replica_that_has_missed(buckets: &'static [u32], before_all_serve: &'static [Event]) {
+    play_unaudited(4, five_with_room, async move |pool, caller| {
+        let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));
+        sell_all(&server).await?;
+        story.tell(&[Wait(2000), Shelve(OLD), Wait(3000)]).await?;
+        lag_through_a_doubling(pool, story.the(LAGGING), buckets, 1, ms(60_000)).await?;
+        story.tell(&[KillMender, GoBack, StartMender, Wait(2000)]).await?;
+        trust(pool, story.the(OLD));
+        story.tell(&[Wait(5000)]).await?;
+        none_is_absent(&server).await?;
+        story.tell(before_all_serve).await?;
+        require(none_is_absent(&server).await? == seats().count(), "keys stay closed")
+    });
+}
+
+/// `LAGGING` is cut off while the child is born, and takes the parent's next state.
+#[test]
+fn a_last_replica_keeps_the_keys_of_a_child_that_it_has_missed() {
+    play_unaudited(4, five_with_room, async |pool, caller| {
+        let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));
+        sell_all(&server).await?;
+        story.tell(&[Wait(2000), KillMender]).await?;
+        start_growing_mender(pool);
+        let lagging = story.the(LAGGING).clone();
+        upon(pool, move |pool, access, _| {
+            let begins = map_written(access).is_some_and(|map| map.level() == 1);
+            begins
+                .then(|| pool.network.cut(None, Some(lagging.process()), pool.world.now() + ms(8000)))
+                .is_some()
+        })
+        .await?;
+        story.tell(&[Reset(LAGGING), Wait(5000)]).await?;
+        none_is_absent(&server).await?;
+        story.tell(&[KillMender, Wait(6000)]).await?;
+        let map = pool.map().ok_or("no map")?;
+        for seat in seats().filter(|it| map.locate(it.as_bytes()).0.index == 0) {
+            said(server.put(seat, "sold again").await)?;
+        }
+        story
+            .tell(&[Wait(100), Down(OLD | THIRD), StartMender, Wait(3000), GiveUp(OLD | THIRD), Wait(3000)])
+            .await?;
+        require(none_is_absent(&server).await? == seats().count(), "keys stay closed")
+    });
+}
+
+/// No mender can be elected until a disk is trusted that none of the closed keys is on.
+#[test]
+fn status_names_the_disks_that_a_salvage_must_wait_for() {
+    let adjust = |recipe: &mut Recipe| {
+        five(recipe);
+        recipe.has_witness_boxes = false;
+    };
+    play_on(adjust, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        story.tell(&[Put, Wait(2000), Down(OLD | THIRD), Restart(LAGGING | REST), Wait(3000)]).await?;
+        let said = mender::admin::doubted_disks(&*pool.operator(), &pool.addresses()).await.concat();
+        let is_elected = story.each(LAGGING | REST).any(|it| pool.map_on(it).is_some());
+        require(is_elected || said.contains("trust-disk"), &format!("status says: {said}"))
     });
 }
