@@ -69,7 +69,11 @@ pub async fn secure(step: &Step, state: &State) -> Result<(), Fault> {
 #[inline]
 pub fn is_secure(era: &Era, bucket: Bucket, heard: &Heard, rank: Rank) -> bool {
     let Some(holders) = holders_if_scarce(heard, rank) else {
-        era.secured.note(bucket, rank, ReplicaSet::ALL);
+        // Only ranks have been compared, so the first follower may have a twin of what the second has.
+        let [first, _] = heard.group.followers(rank.view);
+        if !era.secured.has(bucket, rank, ReplicaSet::ALL) {
+            era.secured.note(bucket, rank, ReplicaSet::ALL.without(first));
+        }
         return true;
     };
     rank == Rank::default() || era.secured.has(bucket, rank, holders)

@@ -1,5 +1,6 @@
 //! A primary's slot goes back amid a race, so that it gives one rank to two states.
 
+mod equal_ranks;
 mod two_replicas;
 
 use fabric::wire::lease_address;
