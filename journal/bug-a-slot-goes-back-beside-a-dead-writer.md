@@ -18,7 +18,7 @@ A location hint may replace a note once all three replicas have a later state, a
 **Tests.** The model's slot now goes back at any time, also while steps run. In the simulator's `twins/two_replicas.rs`: `a_forgotten_view_change_of_a_dead_writer…`, `no_get_answers_from_a_dead_writers_state…` and `a_hint_in_place_of_a_note…`.
 
 At first that search did not end in 400 s. It now remembers one earlier slot and not all, and a step does at once what changes nothing. Two writes and three views take 5,082,923 worlds.
-The deep search has three writes and two views, and takes 10,348,038. It had three views while the slot went back only between writes, and has not been tried so since.
+Three writes and two views took 10,348,038. [A review](checks-that-gave-way.md) has since widened both searches.
 
 **Cost.**
 - Such a view change takes two more CASes, beside its promise. It takes one more round trip if it has not read the notes yet.

@@ -52,7 +52,7 @@ pub struct Search {
 pub const SMALL: Search = Search { omission: Omission::Nothing, writes: 2, views: 2 };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: Search = Search { writes: 3, views: 1, ..SMALL };
+pub const LARGE: Search = Search { writes: 3, ..SMALL };
 
 /// A state and a promise.
 type Slot = (StateId, View);
@@ -254,8 +254,8 @@ impl Search {
         Some(Vec::new())
     }
 
-    /// Spares the search many worlds. A step does at once what changes no slot and no note, for later it could only fail.
-    /// It ends at once if one of its swaps can no longer win.
+    /// Spares the search many worlds. A step does at once what changes no slot and no note, but for a copy to the slot
+    /// that is yet to go back. It ends at once if one of its swaps can no longer win. A note that objects may not do so later.
     fn hurry(&self, world: &mut World, mut tasks: Vec<Task>) -> Option<Vec<Task>> {
         let may_hold =
             |on: Replica, slot| world.slots[on as usize] == slot || world.image == Some((on, slot));
@@ -266,13 +266,12 @@ impl Search {
         };
         tasks.iter().all(may_win).then_some(())?;
         loop {
-            let mut after = world.clone();
-            if self.run(&mut after, *tasks.first()?).is_none() {
-                return (matches!(tasks[0], Task::Promise { .. } | Task::Propose { .. } | Task::Copy(..))
-                    && world.image.is_some())
-                .then_some(tasks);
-            }
-            if (after.slots, after.notes) != (world.slots, world.notes) {
+            let (task, mut after) = (*tasks.first()?, world.clone());
+            let may_be_needed = matches!(task, Task::Copy(on, _) if world.image.is_some_and(|it| it.0 == on));
+            if may_be_needed
+                || self.run(&mut after, task).is_none()
+                || (after.slots, after.notes) != (world.slots, world.notes)
+            {
                 return Some(tasks);
             }
             *world = after;
@@ -298,6 +297,11 @@ impl Search {
         }
         let holders = heard.holding(|vote| vote.rank == rank);
         let is_vouched_for = notes.vouch_for(rank) && notes.name(self.name(world, latest));
+        // A server remembers what it has answered from, and then changes no note before it does so again.
+        let is_outdated = latest != ledger.committed() && ledger.descends(ledger.committed(), latest);
+        if is_outdated && (is_vouched_for || holders.len() >= 2) {
+            actions.push(Action::Begin(vec![Task::StaleAnswer]));
+        }
         let mut tasks = Vec::new();
         if is_vouched_for || holders.includes(group().following(rank.view)) {
             tasks = self.answer(world, &heard, latest);
