@@ -67,12 +67,32 @@ Each test below was seen to fail with its fix taken out.
 | `9861850c` | `trust-disk` was refused beside a hung disk. | `a_disk_is_trusted_while_the_third_hangs` |
 | `00c7270c` | A get circled, and a reconnection cost a belief. | Older scripts find both, and planted bugs name them. |
 | `cb5a4d0d` | A get was answered after its deadline. | `a_get_ends_by_its_deadline_though…` |
+| `9b322fd7` | An absorbed put retried until its deadline. [It still did.](bug-an-absorbed-put-is-absorbed-again.md) | `a_put_runs_again_if_the_one_that_absorbed_it…` |
+| `62688c30` | A late voucher counted as missing. | `a_writer_in_doubt_asks_again…` |
+| `9e4f4a2f` | A drain gave the votes to unchecked disks. | `a_drain_leaves_the_votes_to_no_bare_majority…` |
+| `9e2ee48b` | Lost notes began no new series. | `disks_whose_notes_are_lost…` |
+| `9e2ee48b` | A drained witness left disks that needed it. | `a_drained_witness_stays…` |
+| `c182cb12` | A deposed mender waited up to twice as long as it must. | `a_deposed_mender_takes_over_soon…` |
 
-These still have none:
-- `9b322fd7`, an absorbed put that retried until its deadline. Three scripts failed to show it.
-- `9e4f4a2f`, votes for unchecked disks, and `9e2ee48b`, a new series for lost notes. Without either fix, seeds 0 to 3,999 pass.
-- `62688c30`, a late voucher. The 81 nearest scripts pass without it.
-- Not tried: `c182cb12`, and the other changes of `9e2ee48b` and `00c7270c`.
+No script was tried for the other changes of `00c7270c`, or for two of `9e2ee48b`: securing beside a move, and checking a box again after its witnesses have failed a round.
 
 The combiner's permits had masked two planted bugs, `stub-not-claimed` and `receipt-on-one-box`: their script passed. A permit needs the stub too, and leaves a draft of the receipt on both boxes.
 Each bug now removes both guards, and is found. `increment-not-claimed` was still found.
+
+## A second review, of `750bf086` to `218921e7`
+
+The reviewer had written none of these changes.
+
+| change | as strict as before? | outcome |
+|---|---|---|
+| The model of commit notes: the deep search lost a view. | No. | It is back. With the two changes below, three writes and three views pass in 91,930,762 worlds. |
+| The same model: a stale read counted only after its reader had left notes. | No. A server that remembers a rank as secured leaves none. | The former check fails, also where the code does ask the notes. It is back for the ancestors of the committed state, and passes. Its counter-example with twins led to [three wrong answers](bug-equal-ranks-pass-for-three-copies.md) in the code. |
+| The same model: a step did at once what changed nothing, "for later it could only fail". | No. A note that objects may later be past the state, and a copy may be needed once its slot has gone back. | Both now wait. The small search passes in 8,782,078 worlds, where it had 5,082,923. All seven omissions are still found. |
+| The audits of labels, of securing and of holds, and the ledger | Stricter, by reading. | One exemption is new: a map may keep one replica. Only the scripts that give up two boxes set it. |
+| The scripts of clocks and of exports | Stricter, by reading. | Each former case still runs, with the same demands. |
+| The fault runs' proxy | Yes, by reading. | A cut holds the same bytes. Only the new run sets a lag. |
+| The refactored scripts in `hot.rs`, `answers.rs` and `gaps.rs` | Yes, by reading. | The former tests excuse no more refusals than they did. |
+| The planted bugs | All but two. | None was removed, and the other edits follow the code. `stub-not-claimed` and `receipt-on-one-box` each remove two guards, so nothing notices the loss of one. For the first we ran all three forms, and its script passes with either guard alone. |
+| `a_box_that_restarts_voids…` struck its source earlier. | No. A source that restarts amid the last surveys was no longer tried. | The former test was wrong: on seed 5 the catch-up ends first, which saves a generation. Both times now run, each with an exact count, and pass on 40 seeds. |
+| `puts_do_not_sleep…` took a median. | No. | Seed 0 must keep the limit again, and takes 19.0 round trips of 21. Four seeds of 20 do not: 21.1, 21.2, 21.6 and 29.1. That is an expected failure, `hot_puts_keep_their_limit_on_every_seed`. |
+| A crowd's servers tried three times to connect. | No. That would hide a failed start in any crowd. | They do so only where a round trip can outlast the simulated limit on a greeting. |

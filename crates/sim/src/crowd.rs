@@ -8,11 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Condition, Error, Expiry, Server, Stats};
-use futures::TryFutureExt;
 use futures::future::join_all;
 use layout::Geometry;
 
-use crate::machine::{Clock, Process, Weather, World};
+use crate::machine::{CONNECT_LIMIT, Clock, Process, Weather, World};
 use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
@@ -176,12 +175,20 @@ impl Crowd {
         pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
         let new_process = |_| Process::new("operator", Clock::TRUE);
         let mut processes = Vec::from_iter((0..self.servers + self.loners.len()).map(new_process));
+        // The simulated network gives a greeting less time than some crowds' round trips take.
+        let Weather { delay, lag, late_one_in, .. } = pool.network.weather();
+        let slowest_frame = if late_one_in == 0 { delay } else { delay + lag };
+        let retries = if slowest_frame * 2 > CONNECT_LIMIT { 2 } else { 0 };
         let connect = async |process| {
             let addresses = pool.addresses();
             let attempt =
                 || Server::connect(pool.network.host(process), &addresses, pool.recipe.client.clone());
-            // The simulated network gives a greeting less time than the slowest round trips here take.
-            attempt().or_else(|_| attempt()).or_else(|_| attempt()).await.map_err(|error| error.to_string())
+            for _ in 0..retries {
+                if let Ok(server) = attempt().await {
+                    return Ok(server);
+                }
+            }
+            attempt().await.map_err(|error| error.to_string())
         };
         let servers = futures::future::try_join_all(processes.iter().map(connect)).await?;
         world.sleep(ms(50)).await;
@@ -484,10 +491,20 @@ mod tests {
         assert!(waits.iter().any(|&it| it < 24.0) && waits.iter().all(|&it| it < 40.0), "{waits:?}");
     }
 
-    /// About one seed in five is above the limit, so this takes the median.
+    /// An open bug. About one seed in five is above the limit.
+    #[test]
+    #[should_panic(expected = "puts wait too long")]
+    fn hot_puts_keep_their_limit_on_every_seed() {
+        for seed in 0..40 {
+            let fortunes = gather_hot_puts(seed);
+            assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "puts wait too long: {fortunes}");
+        }
+    }
+
     #[test]
     fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
         let mut waits = Vec::from_iter((0..7).map(|seed| gather_hot_puts(seed).wait(Act::Put, 0.99)));
+        assert!(waits[0] < 21.0, "puts wait too long on the first seed: {waits:?}");
         waits.sort_by(f64::total_cmp);
         // This limits what puts wait. `a_put_that_stands_back_ends_soon…` shows the rule that keeps them awake.
         assert!(waits[3] < 21.0, "puts wait too long: {waits:?}");

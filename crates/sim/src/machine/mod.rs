@@ -11,5 +11,5 @@ mod world;
 pub use dice::Dice;
 pub use medium::Medium;
 pub use model_box::{Access, Card, Hang, ModelBox, Observer, Slip};
-pub use network::{Network, Weather};
+pub use network::{CONNECT_LIMIT, Network, Weather};
 pub use world::{Clock, Process, World};

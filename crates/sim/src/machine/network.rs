@@ -16,7 +16,7 @@ use fabric::{ClockId, ConnectError, Greeting, Host, Link, LocalFuture, Port, Tim
 
 use super::{Access, ModelBox, Observer, Process, World};
 
-const CONNECT_LIMIT: Duration = Duration::from_millis(40);
+pub const CONNECT_LIMIT: Duration = Duration::from_millis(40);
 
 /// How badly the network and the boxes behave, short of a fault. A chance of one in 0 is none.
 #[derive(Clone, Copy, Debug)]

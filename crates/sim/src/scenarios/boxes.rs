@@ -187,8 +187,19 @@ fn survey_start(model: &Rc<ModelBox>, access: &Access, place: Place) -> Option<u
     (is_survey && Rc::ptr_eq(access.target, model)).then_some(index)
 }
 
+/// Of eight surveys, four are on their way at a time. When this one lands, all have been sent.
+const LATE_SURVEY: u32 = 6;
+const EARLY_SURVEY: u32 = 3;
+
 /// The first box has nearly caught up when a box restarts, or only loses its connections to the mender.
 fn disturb_catch_up(disturbed: usize, restarts: bool) {
+    disturb_survey(LATE_SURVEY, disturbed, restarts);
+    if restarts && disturbed != 0 {
+        disturb_survey(EARLY_SURVEY, disturbed, restarts);
+    }
+}
+
+fn disturb_survey(struck: u32, disturbed: usize, restarts: bool) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         recipe.geometry.buckets_per_partition = 8 * SURVEY_BUCKETS;
@@ -200,9 +211,7 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         let term = pool.map().ok_or("no map")?.term;
         boxes[0].lose_power(world);
         put_all(pool, &caller).await?;
-        // Four surveys are on their way at a time, and the catch-up must not end before another box is down.
-        let loses_source = restarts && disturbed != 0;
-        let struck = if loses_source { 3 } else { 6 };
+        let loses_source = struck == EARLY_SURVEY;
         let late = upon(pool, move |pool, access, place| {
             let strikes = survey_start(&pool.network.boxes[0], access, place)
                 .is_some_and(|index| index >= struck * SURVEY_BUCKETS);
@@ -235,8 +244,11 @@ fn disturb_catch_up(disturbed: usize, restarts: bool) {
         let map = pool.map().ok_or("no map")?;
         assert_eq!(map.term, term);
         // Each restart costs one generation and one catch-up. A reconnection costs neither. While another box is down,
-        // the first is believed, which costs a generation too.
-        let generations = 1 + u64::from(restarts) + u64::from(restarts && disturbed != 0);
+        // the first is believed, which costs a generation too, unless its catch-up has had all its answers.
+        let is_caught_up = |map: &Map| map.partitions[0].membership.generation().0 == 1 && is_all_active(map);
+        let has_ended = pool.auditor.shown.borrow().values().any(is_caught_up);
+        let is_believed = restarts && disturbed != 0 && (loses_source || !has_ended);
+        let generations = 1 + u64::from(restarts) + u64::from(is_believed);
         assert_eq!(map.partitions[0].membership.generation().0, generations);
         assert_eq!(fresh_starts.get(), usize::from(restarts));
         recovers(pool).await

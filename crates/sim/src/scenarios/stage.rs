@@ -9,7 +9,7 @@ use replica::{Fault, Retry, Step};
 
 use super::{kill_all, put};
 use crate::machine::{Medium, ModelBox};
-use crate::pool::{Node, Pool, Role};
+use crate::pool::{Node, Pool, Role, Software};
 use crate::recipe::{Recipe, ms};
 use crate::workload::Caller;
 
@@ -148,6 +148,12 @@ pub fn start_dogged_mender(pool: &Rc<Pool>, adjust: impl FnOnce(&mut mender::Con
     };
     adjust(&mut recipe.mender);
     pool.launch(Role::Mender, &recipe)
+}
+
+pub fn leading_mender(pool: &Pool) -> Option<Rc<Node>> {
+    let leads =
+        |node: &Rc<Node>| matches!(&*node.software.borrow(), Software::Mender(it) if it.report().leading);
+    pool.with_role(Role::Mender).into_iter().find(leads)
 }
 
 pub async fn in_steps<T>(

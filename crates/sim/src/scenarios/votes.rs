@@ -321,8 +321,7 @@ fn of_two_menders_that_do_not_know_of_each_other_one_stands_by() {
         pool.world.sleep(ms(5000)).await;
         require(term() == before, "they depose each other")?;
         // Whichever stands by takes over.
-        let leads = |node: &Rc<crate::pool::Node>| matches!(&*node.software.borrow(), crate::pool::Software::Mender(it) if it.report().leading);
-        pool.kill(&pool.with_role(Role::Mender).into_iter().find(leads).ok_or("none leads")?);
+        pool.kill(&leading_mender(pool).ok_or("none leads")?);
         restart(pool, &pool.network.boxes[..1]);
         pool.eventually(ms(10_000), async || require(term() > before, "the other does not take over"))
             .await?;

@@ -3,6 +3,7 @@
 mod images;
 mod interruptions;
 mod lists;
+mod lost_notes;
 mod outages;
 mod refills;
 mod reports;
