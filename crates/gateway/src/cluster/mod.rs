@@ -89,6 +89,14 @@ impl Cluster {
         map_for_clients.clone()
     }
 
+    /// The same for a question that programs ask too. Their library then keeps its old map.
+    pub fn map_for_program(&self, peer: &str) -> Arc<SlotMap> {
+        let State { map_for_clients, overlap, origins, .. } = &mut *self.state();
+        overlap.note_client();
+        origins.show_in_passing(origin_of(peer), map_for_clients);
+        map_for_clients.clone()
+    }
+
     /// What the client of a new connection from `peer` is taken to know.
     pub fn map_known_at(&self, peer: &str) -> KnownMap {
         let State { map, origins, .. } = &*self.state();

@@ -74,6 +74,13 @@ impl Origins {
         self.news.push((origin, 0));
     }
 
+    /// The same, but its client may only pass the reply on, and keep an older map.
+    pub fn show_in_passing(&mut self, origin: Origin, map: &Arc<SlotMap>) {
+        if !self.pasts.contains_key(&origin) {
+            self.note_fetch(origin, map);
+        }
+    }
+
     fn note_fetch(&mut self, origin: Origin, map: &Arc<SlotMap>) {
         let last = Fetch { at: self.beat, joins: map.joins() };
         let begin = || Past { first_map: map.clone(), last, next: Arc::default() };

@@ -29,8 +29,7 @@ pub fn cluster(session: &mut Session, words: &[Bytes]) -> Answer {
         (b"slots", []) => Ok(Reply::Array(serving(&*tell(session)?).map(describe_run).collect())),
         (b"shards", []) => Ok(Reply::Array(serving(&*tell(session)?).map(describe_shard).collect())),
         (b"nodes", []) => {
-            // Programs ask for this too, and their library then keeps its old map.
-            let map = cluster.map_for_client(&session.client().address);
+            let map = cluster.map_for_program(&session.client().address);
             Ok(Reply::Text(map.gateways().map(|gateway| describe_node(&map, gateway)).collect()))
         }
         (b"info", []) => Ok(Reply::Text(describe_cluster(cluster))),

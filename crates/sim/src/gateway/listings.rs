@@ -336,7 +336,8 @@ fn a_program_that_asks_for_the_nodes_is_not_taken_to_know_the_map() {
             while !client.line().await.is_ok_and(|line| line == "+PONG") {}
             keys.extend(ask(client, "KEYS *").await.unwrap());
         }
-        expect_all(&keys)
+        expect_all(&keys)?;
+        expect_all(&cluster.keys_of(0..3).await)
     });
 }
 
