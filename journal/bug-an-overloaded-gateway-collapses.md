@@ -22,3 +22,22 @@ A first version asked only whether they are out at that moment. In the simulator
 **Another.** The wait for a place came before a call's deadline began. It now counts against it (`the_wait_for_a_place_counts…`), so such a call may have only half of the timeout left.
 
 **Cost.** [The figures](../BENCHMARKS.md#overload).
+
+## Clients that reconnect
+
+With 3,000 clients the gate kept a fifth of the rate. They make 12,000 connections a second, and the thread took, read, refused and closed each.
+
+**Fix.** `gateway/src/door.rs`. While the lines are long, a new connection stays on the lobby's thread, and most give up there.
+
+| thousands answered in time, a second | before: 0b51f7fa | after: e9934258 |
+|---|---|---|
+| 50 clients | 78, 75, 71 | 79, 77, 73 |
+| 1,000 | 60, 57, 53 | 72, 67, 53 |
+| 3,000 | 15, 11, 16 | 51, 51, 55 |
+| 5,000 patient | 59, 52, 51 | 50, 56, 32 |
+
+These are dev builds of `examples/overload.rs` and of one thread, run in turn on an idle 32-core EPYC guest. The one low run of patient clients was not traced.
+
+**Test.** `a_shut_door_keeps_out_those_who_leave…` covers the door alone. Only the benchmark shows its effect.
+
+**Cost.** Under overload, a new connection waits for up to half a second, also for a `PING`.

@@ -9,9 +9,9 @@ use fabric::wire::Verb;
 use futures::future::join_all;
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use super::backlogs::{SOCKET_BYTES, play_with};
+use super::backlogs::{SOCKET_BYTES, play_on_seeds, play_with};
 use super::{Client, Scene};
-use crate::machine::{Access, Observer, Process};
+use crate::machine::{Access, Observer, Process, Weather};
 use crate::recipe::{Recipe, ms};
 
 const READ_COST: Duration = Duration::from_micros(40);
@@ -202,6 +202,23 @@ fn the_wait_for_a_place_counts_against_the_deadline() {
         for (reply, took) in scene.on_a_busy_core(join_all((0..1000).map(|_| scene.timed("GET k")))).await {
             assert!(reply.starts_with("-UNAVAILABLE") && took < ms(2050), "{reply} came after {took:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn transactions_that_queue_for_the_workspace_are_refused_there_or_have_time_to_end() {
+    play_on_seeds(1, for_many_calls, async |scene, _| {
+        scene.pool.network.set_weather(Weather { delay: ms(5), ..Weather::CALM });
+        let write = async |client| {
+            let pairs = String::from_iter((0..20).map(|key| format!(" {client}.{key} v")));
+            scene.timed(&format!("MSET{pairs}")).await.0
+        };
+        let replies = join_all((0..300).map(write)).await;
+        let (refused, others): (Vec<_>, Vec<_>) =
+            replies.iter().partition(|it| it.contains("too many large"));
+        assert_eq!(others.iter().find(|reply| **reply != "+OK"), None);
+        assert!(!refused.is_empty() && !others.is_empty(), "{} are refused", refused.len());
         Ok(())
     });
 }
