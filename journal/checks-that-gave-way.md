@@ -27,7 +27,7 @@ The stricter audits passed seeds 0 to 9,999 on the store of `750bf086` with the 
 | `7258fbfc`, `51e0fe59` | A bare pool that restarts with one empty disk waits for `trust-disk`. | The narrowing is struck, and it is an expected failure. To count the empty box as heard would open the pool. But that box may only have started without its disk, and another be old. |
 | `8c3c1c0f`, `12ef9746`, `21a84073` | The search's operator trusts disks unasked, which exempted them for good. | The exemption needs the operator's word to reach the box, and ends with that boot. The operator still acts unasked: see below. |
 | `a3630bf5` | The limit on hot puts became an expected failure with no ceiling. | At `750bf086` the p99 was 21.7 to 24.6 round trips on 11 seeds and 32.5 on one, against 21. It has since fallen, and the test is plain again, but on the median of seven seeds. A second test has a ceiling. |
-| `a151d91d` | The clients' scripts got a timeout of 20 s. | Six have the default again. Django's keeps 20 s, for its transaction on 2,000 tags, which is a known issue. |
+| `a151d91d` | The clients' scripts got a timeout of 20 s. | All have the default again. Django's passed 11 of 11 runs on a busy machine. Its transactions on up to 2,000 tags take up to 0.5 s there, and were not made faster. |
 | `44ca9675`, `51e0fe59` | A get from one follower beside a full one may be refused. | An expected failure. If the writer lived to answer, the get is served, which has a test now. |
 | `44ca9675` | After noise in the notes, a put could end in any way. | It does end unknown: an expected failure. The server meets the noise only after its swap. |
 | `8a8fa70a` | A dying export ran beside no transfers. | Three servers make transfers again, and none fails, on 40 seeds. |

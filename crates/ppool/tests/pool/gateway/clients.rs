@@ -31,9 +31,7 @@ fn redis_cli_and_redis_benchmark() {
 fn run_script(client: &str, probe: &[&str], script: &str) {
     let Some(_) = installed(client, probe) else { return };
     let mut pool = Pool::start(&["--gateways", "0"]);
-    // On a busy machine, its transaction on 2,000 tags outlasts the default. See docs/known-issues.md.
-    let flags: &[&str] = if client == "django-redis" { &["--timeout-ms", "20000"] } else { &[] };
-    let address = super::spawn_gateway(&mut pool, flags);
+    let address = super::spawn_gateway(&mut pool, &[]);
     let output = succeeds(Command::new(probe[0]).args([&format!("{SCRIPTS}/{script}"), port(&address)]));
     assert_eq!(output, "done\n");
 }
