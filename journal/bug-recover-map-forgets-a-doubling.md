@@ -192,8 +192,11 @@ A move that a forgotten map has abandoned is a stray even after its array was fr
 **Values made the search slow.** A review found that it took up to 13 s for each MiB of binary values, for each word could pass for the start of a header of a megabyte. It now looks only for headers of up to 1 KiB
 (`a_long_header_is_not_looked_for`). By computation, values that are made to look like records can still cost a second for each MiB.
 
-**What is left cannot be closed.** Nothing keeps the heap from going back too, and then the boxes in reach hold the same bytes as if no move had been made. In that case two sound boxes must serve.
-`…_to_a_box_that_has_forgotten_a_replica_and_its_records` is expected to fail. The search also misses an heir whose records have all been overwritten, have no keys or more than 17, or lie in pieces,
+**The heap may go back too.** We argued that the boxes in reach then hold the same bytes as if no move had been made. But the heir's nameplate, beside its notch, is from the lost maps.
+It now counts the replicas that have moved to its box, and is written as a move begins. If the table and the strays explain fewer, the box may have a stray of any partition.
+`…_to_a_box_that_has_forgotten_a_replica_and_its_records` failed before, and passes. It costs a byte at the nameplate's end and one early tick, and a needless doubt if a replica that had moved there was freed within the last tick.
+
+**What is left.** With the nameplate gone too, nothing tells of the move, and two sound boxes must serve. `…_a_replica_and_its_nameplate` is expected to fail. The search of the heap misses an heir whose records have all been overwritten, have no keys or more than 17, or lie in pieces,
 or are no later than another move of that partition which is followed. To count those last would take every replica that was left behind for a stray. A box that comes back after the command is not searched.
 
 **What failed.** A box with a sound label would show the later map. So each box without one was taken to have a stray of every partition that it lacks, whatever its arrays say. That cured the test.

@@ -56,7 +56,9 @@ impl Lineages {
 }
 
 /// A checksum has covered the bytes, so only their end can be in the way.
-fn unless_at_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(bytes: D) -> Result<T, D::Error> {
+pub(crate) fn unless_at_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    bytes: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(bytes).unwrap_or_default())
 }
 

@@ -212,6 +212,7 @@ pub fn label() -> Label {
 /// One that takes as many bytes as any can.
 pub fn nameplate() -> Nameplate {
     Nameplate {
+        moved_in: 0,
         pool: layout::PoolId(u64::MAX),
         box_id: BoxId(127),
         heartbeat: (Term(u64::MAX), u64::MAX),

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use fabric::Host;
 use futures::future::{join_all, try_join_all};
 use layout::{BoxId, Map, PartitionId};
+use meta::sweep::array_table;
 use protocol::{BoxSet, Disk, Replica};
 
 use super::common::{Error, patiently};
@@ -151,6 +152,15 @@ impl Evidence<'_> {
                         deeds::forgotten_in_heap(self.searcher, link, &plan, map, box_id).await?;
                     hidden.retain(|id| !strays.known.contains(id));
                     strays.known.extend(hidden);
+                }
+                if let Some(nameplate) = &session.found.nameplate
+                    && nameplate.pool == map.pool()
+                    && nameplate.map > self.canvass.map.version
+                    && nameplate.moved_in > strays.known.len()
+                {
+                    let table = self.searcher.patiently(array_table(link, &plan)).await?;
+                    let owned = table.iter().flatten().filter(|owner| owner.birth != 0).count();
+                    strays.may_have_any |= nameplate.moved_in > strays.known.len() + owned;
                 }
                 Ok::<_, Setback>(strays)
             }

@@ -653,6 +653,8 @@ enum DeedIs {
     GoneBackButForChildren,
     /// The table, the slots and the heap are all as they were while the array was free.
     GoneBackWithHeap,
+    /// The same, and the nameplate is wiped.
+    GoneBackWithNameplate,
     /// The word, the deed and the slot that has been written are those of an earlier replica of the same partition.
     GoneBackWithWrittenSlot,
 }
@@ -672,7 +674,10 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let loses_first_level = matches!(
         deed,
-        DeedIs::GoneBackWithAllSlots | DeedIs::GoneBackButForChildren | DeedIs::GoneBackWithHeap
+        DeedIs::GoneBackWithAllSlots
+            | DeedIs::GoneBackButForChildren
+            | DeedIs::GoneBackWithHeap
+            | DeedIs::GoneBackWithNameplate
     );
     let loses_written_slot = deed == DeedIs::GoneBackWithWrittenSlot;
     let adjust = |recipe: &mut Recipe| {
@@ -771,7 +776,10 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
             (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
         }
-        if deed == DeedIs::GoneBackWithHeap {
+        if deed == DeedIs::GoneBackWithNameplate {
+            layout::Nameplate::PLACE.addresses.into_iter().for_each(|address| heir.damage(address, 0));
+        }
+        if matches!(deed, DeedIs::GoneBackWithHeap | DeedIs::GoneBackWithNameplate) {
             heir.overwrite(pool.plan.segment_start(0), &vec![0; pool.plan.capacity_bytes() as usize]);
         }
         stop(pool, &holders[2]);
@@ -865,11 +873,17 @@ fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_whole_replica() 
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::ComesBack);
 }
 
+/// Only the nameplate tells of the move.
+#[test]
+fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_records() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithHeap, Second::ComesBack);
+}
+
 /// docs/known-issues.md. Nothing is left that could tell of the move.
 #[test]
 #[should_panic(expected = "a get answers without the last write")]
-fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_records() {
-    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithHeap, Second::ComesBack);
+fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_nameplate() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithNameplate, Second::ComesBack);
 }
 
 /// The slot that nobody has written bears out the earlier word.
