@@ -41,13 +41,13 @@ These were known from reading. Each was then scripted, and failed.
 | Most boxes restart just as the disk returns, and each map disowns the other's disks. | No mender was elected. | The majority's map wins if its floor is the higher. We had thought that only the catalog could tell. |
 
 **A wrong turn.** With the lineage kept, boxes that lost maps had drained were disowned, for their labels lack them. They now get the same excuse.
-The first scripts of the first row passed without the fix: the box had served long enough for its witnesses to expose the disk.
+The first scripts of the first row passed without the fix: the box had served long enough for its witnesses to expose the disk. After `recover-map` the rule on notches tells it too.
 
 **Not taken.** To rebuild every box that is out while the two others restart needs no evidence. But it would follow each power loss after which one box is late.
 
 ## What is left
 
-All from reading.
+The second has an expected failure, `…_brings_back_no_write_from_a_time_without_a_mender`. The others are from reading.
 
 - Floors come from the clock. If the restore's floor is not the higher, as when it undoes a `recover-map` or its mender's clock is behind, the cases of the table are as before.
 - A box that was copied running is missed if it has turned at most one page since, or most of its notes are out of reach, and its map does not give it away.
