@@ -74,6 +74,7 @@ mod widen;
 mod window;
 mod worker;
 mod wreck;
+mod write_off;
 
 use std::convert::Infallible;
 use std::rc::Rc;

@@ -68,6 +68,12 @@ impl Fork {
         (has_third && !(membership.trusted() & pair).is_empty()).then_some(Fork { pair })
     }
 
+    /// Whether one has been applied, and the trusted replica is yet to be believed. What the two lack is then given up, so no
+    /// [commit note](crate::note) of it may stay.
+    pub fn is_under_way(membership: &Membership) -> bool {
+        membership.members().without(Replica::Incoming).len() == 2 && !membership.trusted().is_empty()
+    }
+
     /// Gives up all but the two, in the membership that showed the proof.
     pub fn apply(self, membership: &mut Membership) {
         membership.members().minus(self.pair).iter().for_each(|replica| membership.forget(replica));

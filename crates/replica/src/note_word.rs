@@ -2,7 +2,7 @@
 
 use fabric::{Flush, Ticket};
 use layout::CommitNote;
-use protocol::{Heard, Note, Notes, Rank, Replica, ReplicaSet};
+use protocol::{Fork, Heard, Note, Notes, Rank, Replica, ReplicaSet};
 
 use crate::lease::Lease;
 use crate::step::{Fault, Step};
@@ -56,12 +56,35 @@ pub async fn erase_false(step: &Step) -> Result<(), Fault> {
     for replica in (seen(step).beyond(&step.heard()) & sound).iter() {
         let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
         if word.is_bare_checksum(step.geometry(), step.bucket, top) {
-            let (lease, address) = place(step, replica)?;
-            step.word(replica, lease.link.cas(address, word.0, 0, Flush::Yes)).await?;
-            refresh(step, replica).await?;
+            erase(step, replica).await?;
         }
     }
     Ok(())
+}
+
+/// Erases the notes of states that a [`Fork`] gives up. The step must not have heard anything yet.
+pub async fn erase_given_up(step: &Step) -> Result<(), Fault> {
+    if !Fork::is_under_way(&step.partition().membership) {
+        return Ok(());
+    }
+    // They come first, so that none is newer than the slots.
+    read(step, step.reachable()).await?;
+    step.hear_all().await;
+    if !step.judge(Heard::missing).without(Replica::Incoming).is_empty() {
+        return if step.judge(Heard::damaged).is_empty() { Err(Fault::Silent) } else { Ok(()) };
+    }
+    for replica in seen(step).beyond(&step.heard()).iter() {
+        erase(step, replica).await?;
+    }
+    Ok(())
+}
+
+/// Erases the word that the step has read, unless it has changed.
+async fn erase(step: &Step, replica: Replica) -> Result<(), Fault> {
+    let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
+    let (lease, address) = place(step, replica)?;
+    step.word(replica, lease.link.cas(address, word.0, 0, Flush::Yes)).await?;
+    refresh(step, replica).await
 }
 
 pub(crate) fn decode(step: &Step, word: CommitNote, near: Rank) -> Note {

@@ -3,7 +3,7 @@
 use layout::Tier;
 use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
-pub use crate::note_word::erase_false as erase_false_notes;
+pub use crate::note_word::{erase_false as erase_false_notes, erase_given_up as erase_given_up_notes};
 use crate::place::Placement;
 use crate::restore::restore;
 use crate::space::Earmark;

@@ -392,3 +392,45 @@ fn a_bare_checksum_that_passes_for_a_note_closes_no_key_while_a_box_is_out() {
 fn a_bare_checksum_that_passes_for_a_note_costs_no_bucket_in_a_rebuild() {
     play_bare_checksum(true);
 }
+
+/// A get has left the note on the replica that lags. One holder is then lost, and the other goes back.
+#[test]
+fn no_note_closes_a_key_whose_loss_an_operator_has_accepted() {
+    let with_witnesses = |recipe: &mut Recipe| {
+        roomy(recipe);
+        choose_witnesses(recipe, true);
+    };
+    play_on_seeds(3, with_witnesses, async |pool, caller| {
+        let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+        let [dead, old, lagging] = [primary, first, second].map(|it| box_of(pool, bucket, it));
+        let ((_, reader), (_, last)) = (another_server(pool).await?, another_server(pool).await?);
+        let image = image_of(&old);
+        pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), ms(600_000));
+        done(put(pool, &caller, 0).await)?;
+        roll_back(pool, &old, image);
+        pool.world.sleep(ms(100)).await;
+        done(get(pool, &reader, 0).await)?;
+        let rank = |model| header_on(pool, model, bucket).map(|it| it.state.rank);
+        require(rank(&lagging) < rank(&dead), "no replica lags, so this shows nothing")?;
+        dead.lose_power(&pool.world);
+        old.boot(&pool.world);
+        trust(pool, &old);
+        start_dogged_mender(pool, |_| ());
+        // Past the history, for the key goes back in time.
+        let get = async || last.server.get(&pool.workload.name(0)).await.map_err(|it| it.to_string());
+        pool.eventually(ms(20_000), get).await.map(drop)
+    });
+}
+
+/// docs/known-issues.md. The other holder has forgotten both its slot and its note.
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn the_note_beside_a_damaged_slot_is_heeded() {
+    Stage::play(async move |stage| {
+        done(stage.while_late(2, put(&stage.pool, &stage.writer, 0)).await)?;
+        stage.forget(0);
+        stage.boxes[0].store(stage.note_address(0), &[0; 8]);
+        wipe_slot(&stage.pool, &stage.boxes[1], stage.bucket);
+        done_or_corrupt(get(&stage.pool, &stage.other, 0).await)
+    });
+}
