@@ -47,7 +47,7 @@ pub async fn look_at<T>(
     look: impl AsyncFnOnce(&Link) -> Option<T>,
 ) -> Option<T> {
     let link = host.connect(address).await.ok()?;
-    host.unless_silent(&link, PATIENCE, look(&link)).await?
+    patiently(host, &link, async { look(&link).await.ok_or(()) }).await
 }
 
 /// The newest map that a box of the pool shows, however far away that is.
