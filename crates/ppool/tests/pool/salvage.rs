@@ -102,7 +102,11 @@ fn lost_buckets_are_named_and_serve_again_once_the_loss_is_accepted() {
         damage(&pool, &map, box_id, &rotten, Part::Value);
     }
     ["box0", "box2", "mender0"].into_iter().for_each(|name| pool.revive(name));
-    pool.wait_until_healthy();
+    eventually("all but the lost buckets is mended", || {
+        let status = pool.status();
+        status["is_whole"] == true && status["partitions_fragile"] == 0 && status["moves_left"] == 0
+    });
+    eventually("status tells of them", || pool.status()["buckets_lost"].as_u64() > Some(0));
 
     let report = pool.check();
     let said_of = |key: &str| {
