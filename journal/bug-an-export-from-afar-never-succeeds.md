@@ -13,3 +13,7 @@
 **Tried first.** Every cut got 250 ms. `an_export_that_dies_in_any_phase…` rightly failed, with a call of 316 ms.
 
 **What is left.** From beyond about 0.12 s a cut may need several attempts, and from beyond 0.25 s it fails beside steady writes. To wait longer would hold up grace.
+
+**Tried for that, and not taken.** A write need not wait for the export's word: if all boxes show it the closing, the cut has passed. With that an export from 0.3 s made its cut beside writers in the simulator, and still failed on 7 seeds of 7.
+In the one that was traced, it took over a second to acknowledge an epoch, so a sweep revoked its lease, and then each new one. A longer patience would slow reclamation for all.
+Expected to fail: `an_export_from_the_other_side_of_the_earth…`.

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Broken, Flush, Link, Ticket, Time};
+use fabric::{Flush, Link, Ticket};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, Tier, to_keep};
@@ -14,7 +14,6 @@ use protocol::cut::{Phase, Side, side};
 use protocol::{Heard, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
-use crate::board;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::Era;
@@ -25,30 +24,8 @@ pub const HOLD_MIN: Duration = Duration::from_millis(50);
 /// And at least this many round trips.
 const HOLD_ROUND_TRIPS: u32 = 3;
 
-fn address(link: &Link) -> u64 {
+pub(crate) fn address(link: &Link) -> u64 {
     Scratch::of(link.greeting()).notice
-}
-
-/// Removes a notice whose beat stands still, so that writes keep nothing for an export that has died.
-pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
-    let (last, due_at) = lease.notice.checked.get();
-    if lease.notice.shown.get().cut().is_none() || now < due_at {
-        return;
-    }
-    lease.notice.checked.set((last, Time::MAX));
-    let (context, lease) = (&lease.context, lease.clone());
-    let check = async move {
-        let (link, context) = (&lease.link, &lease.context);
-        let notice = Notice(link.read(address(link), 8, Flush::No).word().await?);
-        if notice == last || notice.cut().is_none() {
-            link.cas(address(link), notice.0, Notice::NONE.0, Flush::No).await?;
-            board::raise_epoch(link).await?;
-        }
-        lease.notice.checked.set((notice, context.host.now() + context.timing.export_patience));
-        Ok::<_, Broken>(())
-    };
-    // A failure has ended the lease.
-    context.host.spawn(Box::pin(async move { _ = check.await }));
 }
 
 /// Whether one of the bucket's boxes shows a notice.
