@@ -18,6 +18,9 @@ The guard objects only when a string follows the numbers, and the claim exceeds 
 Under `rdbchecksum no` Redis writes zeros for the checksum. Such a file was refused, because a crash can leave zeros at the end of any file.
 Now, if no checksum fits, the parser walks the file and skips all values. It must arrive at an end mark with eight zeros behind it. A file that is cut short does not, and zeros read as empty keys until the file ends.
 
+**The first fix took damaged files,** as an independent test of it found. It allowed any bytes after the zeros. With one sector zeroed in a file that had a checksum, the parser fell out of step, and took a value for the end in 7 of 428 tries.
+Now only a transfer's delimiter may follow. So a snapshot without a checksum that `redis-cli` wrote over a longer file stays refused.
+
 **Cost.** One more pass for such a file. Damage within a value goes unnoticed, as in Redis, and `import` warns of that.
 
 **Tests.** `a_snapshot_without_a_checksum_is_taken_only_whole` cuts at every byte. `a_snapshot_that_redis_wrote_without_a_checksum_is_imported`.

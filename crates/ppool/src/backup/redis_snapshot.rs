@@ -16,6 +16,7 @@ use super::lookahead::Lookahead;
 
 pub const MAGIC: &[u8] = b"REDIS";
 const CHECKSUM_BYTES: usize = 8;
+const DELIMITER_BYTES: usize = 40;
 const CHUNK_BYTES: u64 = 64 << 10;
 const FIELDS_BYTES_MAX: u64 = 512;
 const HAS_COMMANDS: &str =
@@ -105,11 +106,13 @@ fn length_without_checksum(mut file: &File) -> Result<u64> {
     let input = Guard { input: BufReader::new(file).take(file_bytes), fields: Default::default() };
     let last = RdbDecoder::new(input, NoKeys).context(OTHER_KIND)?.last();
     let Some(Ok(RdbValue::Checksum(rest))) = last else { bail!(DAMAGED) };
-    ensure!(rest.starts_with(&[0; CHECKSUM_BYTES]), DAMAGED);
+    // After damage the parser may take a value's bytes for that end. So only a transfer's delimiter may follow.
+    let tail = rest.strip_prefix(&[0; CHECKSUM_BYTES]).context(DAMAGED)?;
+    ensure!([0, DELIMITER_BYTES].contains(&tail.len()) && tail.iter().all(u8::is_ascii_hexdigit), DAMAGED);
     tracing::warn!(
         "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
     );
-    Ok(file_bytes - (rest.len() - CHECKSUM_BYTES) as u64)
+    Ok(file_bytes - tail.len() as u64)
 }
 
 /// Whether one of the snapshot's first fields says that Redis wrote it for an append-only file.
@@ -279,7 +282,10 @@ fn a_snapshot_without_a_checksum_is_taken_only_whole() {
     let end = b"\xff\0\0\0\0\0\0\0\0";
     // One value looks like the end.
     let whole = [&b"REDIS0011\0\x01a\x09"[..], end, b"\0\x01b\x01v", end].concat();
-    for tail in [&b""[..], b"more", end] {
+    for rest_of_a_damaged_file in [&b"more"[..], end, &[0; 40]] {
+        assert_eq!(length_of(&[&whole, rest_of_a_damaged_file].concat()), None);
+    }
+    for tail in [&b""[..], &[b'f'; 40]] {
         assert_eq!(length_of(&[&whole, tail].concat()), Some(whole.len() as u64));
     }
     for cut in 0..whole.len() {
