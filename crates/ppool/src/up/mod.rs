@@ -170,9 +170,11 @@ async fn start(args: &Args, directory: &Directory, plan: &Plan, supervisor: &Sup
     let host = tcp::host(&plan.pool)?;
     let boxes = || plan.nodes(Role::Box).chain(plan.nodes(Role::Witness));
     supervisor.start(boxes())?;
-    for node in boxes().filter(|node| !node.is_missing_from(&plan.pool)) {
+    for node in
+        boxes().filter(|node| !node.is_missing_from(&plan.pool) && !plan.portless.contains(&node.addr))
+    {
         tokio::select! {
-            started = await_box(&host, node, args.wait), if !plan.portless.contains(&node.addr) => started?,
+            started = await_box(&host, node, args.wait) => started?,
             () = supervisor.death_of(node) => {}
         }
     }

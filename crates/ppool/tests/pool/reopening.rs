@@ -97,18 +97,32 @@ fn a_drained_box_is_off_once_the_pool_is_ready() {
 #[test]
 fn up_does_without_a_box_whose_port_another_program_has_until_it_is_free() {
     let mut pool = stopped_pool(&[]);
-    let [first, second] = ["box0", "box1"].map(|name| {
-        let mut listener = None;
-        eventually("the port is free", || {
-            listener = TcpListener::bind(pool.node(name).addr).ok();
-            listener.is_some()
-        });
-        listener
-    });
+    let [first, second] = ["box0", "box1"].map(|name| take_port(&pool, name));
     refuses(&mut pool.up_command(&[]), "box1 cannot listen");
     drop(second);
     pool.open(&[]);
     pool.redis().verify(0..50, 0, 100);
     drop(first);
     pool.wait_until_healthy();
+}
+
+#[test]
+fn up_gets_ready_though_a_port_is_freed_just_after_it_was_found_taken() {
+    let mut pool = stopped_pool(&[]);
+    let listener = take_port(&pool, "box0");
+    std::thread::spawn(move || {
+        let _connection = listener.accept();
+        drop(listener);
+    });
+    pool.open(&["--wait", "60"]);
+    pool.redis().verify(0..50, 0, 100);
+}
+
+fn take_port(pool: &Pool, name: &str) -> TcpListener {
+    let mut listener = None;
+    eventually("the port is free", || {
+        listener = TcpListener::bind(pool.node(name).addr).ok();
+        listener.is_some()
+    });
+    listener.unwrap()
 }
