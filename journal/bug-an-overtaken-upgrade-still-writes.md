@@ -16,6 +16,7 @@ So a late write either has an old lease, which the box refuses, or a new one, an
 Grace instead of revocation: every sweep raises the epoch too, so a busy pool would keep the run looking.
 
 **Cost.** An upgrade needs every box that has a replica when it begins, for a swap on a primary alone may be committed later. The menders' workers take new leases once.
+At first it missed a box only after it had put its mark, as an independent test found (`a_run_that_is_refused_for_a_box…`).
 
 **What stays,** by reading. If the first run's last swap lies on its primary alone, the second run's scan does without that box because it is slow, and the old pool has deleted that key between the runs, the key can return. A kill is enough for that.
 A woken run may also leave its limit on the index, which then stays crowded for up to a day.

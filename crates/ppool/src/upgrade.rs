@@ -10,7 +10,7 @@ use futures::future::{ready, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
 use crate::backup;
-use crate::leases::Leases;
+use crate::leases::{self, Leases};
 use crate::options::{PoolPath, patiently};
 use crate::say::say;
 use crate::transfer::{Options, Transfer, former_header};
@@ -66,6 +66,7 @@ fn into_running_pool(args: &Args) -> Result<String> {
     let transfer = Transfer::survey(&args.regions, &pool, &args.options).context("nothing was changed")?;
     let mark = args.pool.with_server(async |server| {
         let mark = Mark::lock(&server, transfer.old.id())?;
+        leases::require_every_box(&server).await.context("nothing was changed")?;
         while !begin(&server, &mark, &transfer).await? {}
         Ok(mark)
     })?;
@@ -79,7 +80,7 @@ async fn begin(server: &Server, mark: &Mark, transfer: &Transfer) -> Result<bool
     let leases = Leases::of(server);
     if patiently(|| server.get(&mark.key)).await?.is_some() {
         let take_over = async {
-            let is_own = mark.take(server, Condition::Present, leases).await?;
+            let is_own = mark.take(server, Condition::Present, leases).await.context(STOPPED)?;
             if is_own {
                 empty(server, mark).await.context(STOPPED)?;
             }
@@ -88,7 +89,7 @@ async fn begin(server: &Server, mark: &Mark, transfer: &Transfer) -> Result<bool
         return backup::keeping_room(server, transfer.old_level(server), take_over).await;
     }
     ensure!(is_empty(server, mark).await?, IN_USE);
-    let is_own = mark.take(server, Condition::Absent, leases).await?;
+    let is_own = mark.take(server, Condition::Absent, leases).await.context(STOPPED)?;
     // An application may have begun between those two.
     if is_own && !is_empty(server, mark).await? {
         mark.remove(server).await?;

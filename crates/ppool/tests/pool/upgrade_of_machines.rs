@@ -180,3 +180,12 @@ fn a_run_that_is_overtaken_just_before_its_mark_never_puts_it() {
     wake_the_first(&pool);
     wire.expect(&format!("MULTI => +OK\nEXISTS {mark} => +QUEUED\nEXEC => *1 :0"));
 }
+
+#[test]
+fn a_run_that_is_refused_for_a_box_leaves_no_mark() {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    pool.kill("new0");
+    refuses(&mut upgrade(&pool), "is out; start it");
+    wire.expect(&format!("EXISTS {} => :0", mark(&pool)));
+}
