@@ -232,3 +232,14 @@ fn a_server_believes_no_forged_reply_or_refusal() {
         relayed(attack, async |link| assert_eq!(link.read(WORD, 8, Flush::No).await, Err(Broken::Closed)));
     }
 }
+
+/// To the box this looks just like the proxy of the test that learns a name.
+#[test]
+#[should_panic(expected = "one box passed for another: Ok")]
+fn a_new_box_that_is_told_no_address_does_not_pass_for_another() {
+    let (_directory, config) = config(IN_MEMORY);
+    let (dead_port, dead_box) = listen();
+    let (running, _) = start(&config);
+    forward(&dead_port, running.address());
+    assert_other_box(dial(&config, &dead_box));
+}
