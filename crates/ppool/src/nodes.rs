@@ -152,7 +152,7 @@ pub struct MenderArgs {
     /// Threads for catching up, moves, rebuilds, expiry and the scrub. Those of all menders share the work
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
     threads: u16,
-    /// How much this mender's scrub reads each second [default: 32M]
+    /// How much this mender reads each second for each of its three walks: the quick scrub, the deep one, and expiry [default: 32M]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, env = "PPOOL_SCRUB_RATE")]
     scrub_rate: Option<u64>,
 }

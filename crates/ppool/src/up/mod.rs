@@ -51,7 +51,7 @@ pub struct Args {
     /// Deal a new pool's boxes out to this many racks [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
     racks: Option<u16>,
-    /// How many keys to size a new pool's index for at first; it grows by itself [default: one per 2 KiB of space]
+    /// How many keys to size a new pool's index for at first; it grows by itself [default: one per 2 KiB of usable space]
     #[arg(long)]
     keys: Option<u64>,
     /// Encrypt the links to a new pool's boxes
@@ -100,7 +100,7 @@ pub struct Args {
     // for a pool in memory that must be fast at once.
     #[arg(long)]
     populate: bool,
-    /// Give each thread of the boxes and gateways a core of its own, from this one on
+    /// Give each thread of the data boxes and gateways a core of its own, from this one on
     // The boxes' and gateways' --pin-from; see nodes.rs and journal/main-job.md for the gain. Off, as it loses if other
     // work runs on those cores. Turn it on if none does, not even meta or the mender.
     #[arg(long, value_name = "CORE")]
