@@ -420,7 +420,10 @@ fn an_export_that_is_interrupted_takes_its_notices_back() {
     // They would take it for dead.
     ["gateway0", "mender0"].into_iter().for_each(|name| pool.kill(name));
     for signal in [Signal::INT, Signal::TERM] {
-        pool.spawn("export", &mut pool.command(&["export", &pool.path("backup"), "--depth", "1"]));
+        pool.spawn(
+            "export",
+            &mut pool.command(&["export", &pool.path(&format!("backup{}", signal.as_raw())), "--depth", "1"]),
+        );
         eventually("it has posted its notices", || notices(&pool) == 3);
         kill_process(Pid::from_raw(pool.pid("export") as i32).unwrap(), signal).unwrap();
         eventually("it has ended", || !testkit::is_running(pool.pid("export")));
