@@ -11,6 +11,9 @@
 
 **Tests.** `a_short_pipeline_runs_to_its_end…`, `a_pipeline_runs_to_its_end_though_its_replies_draw_a_reset`. The bounds have `a_long_pipeline_stops_when_its_client_gives_up…` and `a_pipeline_whose_client_has_gone_during_a_pause…`.
 
-**Cost.** A busy connection looks at its socket every quarter of a second. A client that gives up sooner may pass for one that never waited, and its writes then go on.
+**A bug of the fix.** A busy connection looks at its socket every quarter of a second, so a client that gave up sooner passed for one that never waited. An independent test had newer values replaced in 18 of 30 rounds.
+The kernel now says how long the client stayed after its last byte.
+
+**Cost.** The writes of a client that gives up within 50 ms go on.
 
 **What is left.** A long pipeline that needs more than the timeout is cut there. To run on would put a dead client's writes over newer ones.

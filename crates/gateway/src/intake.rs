@@ -85,6 +85,8 @@ pub struct Intake<R> {
     written_before_bytes: u64,
     failure: Option<io::Error>,
     departure: Option<Departure>,
+    /// How long a client that is gone had waited for replies, at most.
+    stayed_for: Option<Duration>,
 }
 
 impl<R: AsyncRead + Unpin> Intake<R> {
@@ -109,6 +111,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             written_before_bytes: 0,
             failure: None,
             departure: None,
+            stayed_for: None,
         }
     }
 
@@ -269,11 +272,14 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// For a client that is gone. One that never waited for replies counts on its commands, as it could in Redis. A long
     /// pipeline goes on only for as long as one call might take.
-    pub fn may_run_on(&mut self, now: Time) -> bool {
+    pub fn may_run_on(&mut self, now: Time, stayed_for: impl FnOnce() -> Option<Duration>) -> bool {
         self.note_departure();
         let Lull { until, received_bytes, .. } = self.lulls[1];
         let is_short = self.input.received_bytes - received_bytes < SHORT_PIPELINE_BYTES;
-        !self.task.is_abandoned.get() && (is_short || now < until + self.worker.timeout)
+        let stayed_for =
+            *self.stayed_for.get_or_insert_with(|| stayed_for().unwrap_or(now.saturating_sub(until)));
+        let has_given_up = stayed_for >= CLOSE_DELAY_MAX || self.task.is_abandoned.get();
+        !has_given_up && (is_short || now < until + self.worker.timeout)
     }
 
     fn note_departure(&mut self) {

@@ -19,17 +19,26 @@ pub struct Place {
 
 /// How long ago the last bytes came, or else the connection. Zero if the kernel does not say.
 pub fn silent_for(socket: RawFd) -> Duration {
+    Duration::from_millis(info(socket).tcpi_last_data_recv.into())
+}
+
+fn info(socket: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` has only integers, and the call writes at most `length` bytes of it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut length);
         info
-    };
-    Duration::from_millis(info.tcpi_last_data_recv.into())
+    }
 }
 
 impl Delivery for Place {
+    fn client_stayed_for(&self) -> Option<Duration> {
+        // Its close is an acknowledgement too, and a reset is none.
+        let info = info(self.socket);
+        Some(Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into()))
+    }
+
     fn is_complete(&self) -> bool {
         let mut unacknowledged_bytes: libc::c_int = 0;
         // SAFETY: this request writes one `c_int` through the pointer, and changes nothing else.

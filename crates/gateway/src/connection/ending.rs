@@ -28,6 +28,11 @@ const LINGER: Duration = Duration::from_millis(200);
 pub trait Delivery {
     /// Whether all that has been written has reached the client's machine.
     fn is_complete(&self) -> bool;
+
+    /// How long after its last byte a client that is gone was still there, if that is known.
+    fn client_stayed_for(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// For a stream that loses nothing when it is dropped.

@@ -119,13 +119,13 @@ pub async fn serve(
     {
         Box::pin(connection.look_for_close()).await?;
     }
-    connection.run().await?;
+    connection.run(delivery).await?;
     connection.admission.leave();
     Box::pin(connection.close(delivery)).await
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
-    async fn run(&mut self) -> io::Result<()> {
+    async fn run(&mut self, delivery: &impl Delivery) -> io::Result<()> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
             self.make_room().await?;
@@ -135,7 +135,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             if let Some(stopping_for) = self.session.store.worker.stopping_for() {
                 Box::pin(self.follow_stop(stopping_for)).await?;
             }
-            if (self.output.is_broken || self.intake.input.is_reset) && !self.intake.may_run_on(self.now) {
+            if (self.output.is_broken || self.intake.input.is_reset)
+                && !self.intake.may_run_on(self.now, || delivery.client_stayed_for())
+            {
                 return Err(io::ErrorKind::ConnectionReset.into());
             }
             self.refuse_stuck_backlog();

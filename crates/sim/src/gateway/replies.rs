@@ -241,7 +241,7 @@ fn a_stop_leaves_a_new_request_unanswered_and_unapplied() {
 
 #[test]
 fn a_long_pipeline_stops_when_its_client_gives_up_and_at_the_latest_a_timeout_after_it_came() {
-    for (wait_ms, end_ms) in [(600, 900), (0, 2200)] {
+    for (wait_ms, end_ms) in [(600, 900), (70, 200), (120, 250), (0, 2200)] {
         play(async move |scene, mut client| {
             scene.delay_frames(ms(5));
             client.send(&"INCR a\r\nINCR b\r\n".repeat(1500)).await?;
