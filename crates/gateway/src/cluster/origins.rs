@@ -1,8 +1,8 @@
 //! Which clients' addresses may hold an old list of gateways.
 //!
-//! A new connection shows nothing of its client's past, but for the address that it comes from: its **origin**. If that
-//! took a map before some gateway joined, a program there may still go by it. Such a connection counts as informed only if
-//! its origin fetched the present map shortly before. It may have asked any gateway, so they pass that on by their cards.
+//! A new connection shows nothing of its client's past, but for the address that it comes from: its **origin**. If the
+//! last map that was fetched from there lacks a gateway, the connection does not count as informed. A client may ask any
+//! gateway for the map, so they pass each fetch on by their cards.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -10,7 +10,6 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
 
-use super::listing::OVERLAP_BEATS;
 use super::slot_map::{Card, Origin, SlotMap};
 
 /// A card names an origin for this many beats. By then the others have read it.
@@ -29,13 +28,11 @@ type Beat = u64;
 #[derive(Clone, Copy)]
 struct Fetch {
     at: Beat,
-    /// See [`SlotMap::joins`].
-    joins: u64,
+    digest: u64,
 }
 
 struct Past {
-    first_map: Arc<SlotMap>,
-    last: Fetch,
+    map: Arc<SlotMap>,
     next: Arc<OnceLock<Fetch>>,
 }
 
@@ -58,7 +55,7 @@ pub struct Suspicion {
 impl Suspicion {
     /// Whether news has come of a fetch at about the time that the connection was opened.
     pub fn is_lifted(&self) -> bool {
-        self.next.get().is_some_and(|next| next.joins == self.opened.joins && self.is_open_at(next.at))
+        self.next.get().is_some_and(|next| next.digest == self.opened.digest && self.is_open_at(next.at))
     }
 
     fn is_open_at(&self, beat: Beat) -> bool {
@@ -82,11 +79,9 @@ impl Origins {
     }
 
     fn note_fetch(&mut self, origin: Origin, map: &Arc<SlotMap>) {
-        let last = Fetch { at: self.beat, joins: map.joins() };
-        let begin = || Past { first_map: map.clone(), last, next: Arc::default() };
-        let past = self.pasts.entry(origin).or_insert_with(begin);
-        past.last = last;
-        _ = std::mem::take(&mut past.next).set(last);
+        if let Some(past) = self.pasts.insert(origin, Past { map: map.clone(), next: Arc::default() }) {
+            _ = past.next.set(Fetch { at: self.beat, digest: map.digest() });
+        }
     }
 
     /// Call it at each beat.
@@ -110,11 +105,11 @@ impl Origins {
 
     /// For a connection that is opened under `map`.
     pub fn suspect(&self, origin: Origin, map: &SlotMap) -> Option<Suspicion> {
-        let Past { first_map, last, next } = self.pasts.get(&origin)?;
-        let opened = Fetch { at: self.beat, joins: map.joins() };
-        let has_just_fetched = last.joins == opened.joins && opened.at <= last.at + Beat::from(OVERLAP_BEATS);
-        let is_suspect = first_map.joins() != opened.joins && !has_just_fetched;
-        is_suspect.then(|| Suspicion { map: first_map.clone(), opened, next: next.clone() })
+        let Past { map: last, next } = self.pasts.get(&origin)?;
+        let opened = Fetch { at: self.beat, digest: map.digest() };
+        let lacks_one = last.digest() != map.digest()
+            && map.gateways().any(|(card, run)| !run.is_empty() && !last.lists(card));
+        lacks_one.then(|| Suspicion { map: last.clone(), opened, next: next.clone() })
     }
 
     /// Whether the news that would lift it may still be on its way.

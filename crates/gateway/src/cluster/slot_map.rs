@@ -54,7 +54,6 @@ pub struct SlotMap {
     digest: u64,
     /// How often this gateway's map has changed. A digest comes back when a gateway does.
     changes: u64,
-    joins: u64,
     /// By hash slot: the index of the gateway that clients are sent to, if any.
     redirects: Vec<Option<u8>>,
 }
@@ -70,16 +69,7 @@ impl SlotMap {
         let own_index = cards.iter().position(|card| card.address() == own.address()).expect("it was put in");
         let digest =
             FixedState::default().hash_one((Vec::from_iter(cards.iter().map(Card::address)), &starts));
-        SlotMap {
-            cards,
-            starts,
-            own_index,
-            partitions_out,
-            digest,
-            changes: 0,
-            joins: 0,
-            redirects: Vec::new(),
-        }
+        SlotMap { cards, starts, own_index, partitions_out, digest, changes: 0, redirects: Vec::new() }
     }
 
     pub fn own(&self) -> &Card {
@@ -115,11 +105,6 @@ impl SlotMap {
         self.changes
     }
 
-    /// How many of those changes gave hash slots to a gateway that had none. A list from before one lacks that gateway.
-    pub fn joins(&self) -> u64 {
-        self.joins
-    }
-
     /// Whether the gateway at the address of `card` has hash slots.
     pub fn lists(&self, card: &Card) -> bool {
         self.gateways().any(|(it, run)| it.address() == card.address() && !run.is_empty())
@@ -152,9 +137,6 @@ impl SlotMap {
         }
         self.redirects = redirects;
         self.changes = previous.changes + u64::from(self.digest != previous.digest);
-        let is_new = |card| self.lists(card) && !previous.lists(card);
-        self.joins =
-            previous.joins + u64::from(self.digest != previous.digest && self.cards.iter().any(is_new));
         self
     }
 

@@ -289,7 +289,7 @@ fn a_client_that_took_its_list_while_a_gateway_was_down_misses_no_key() {
 /// docs/known-issues.md. Its connections look just like those of the other program.
 #[test]
 #[should_panic(expected = "keys are missed")]
-fn a_client_with_an_old_list_misses_no_key_though_another_at_its_address_has_just_fetched_the_map() {
+fn a_client_with_an_old_list_misses_no_key_though_another_at_its_address_has_fetched_the_map() {
     play(0, async |cluster| {
         cluster.start(3);
         cluster.pause(OVERLAP_MS + 5000).await;
@@ -299,14 +299,15 @@ fn a_client_with_an_old_list_misses_no_key_though_another_at_its_address_has_jus
 }
 
 #[test]
-fn an_old_list_is_reckoned_with_long_after_its_address_has_fetched_a_new_one_from_another_gateway() {
+fn no_key_repeats_once_an_address_has_fetched_the_new_map_from_any_gateway() {
     play(0, async |cluster| {
         cluster.start(3);
         cluster.pause(OVERLAP_MS + 5000).await;
         cluster.gateways_told_by(3).await.unwrap();
         assert_eq!(cluster.keys_of(0..4).await.len(), KEYS, "keys repeat for the new list");
         cluster.pause(OVERLAP_MS).await;
-        expect_all(&cluster.keys_of(0..3).await)
+        assert_eq!(cluster.keys_of(0..4).await.len(), KEYS, "keys repeat later");
+        Ok(())
     });
 }
 
