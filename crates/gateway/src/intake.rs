@@ -32,8 +32,8 @@ const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// `redis.asyncio` gives a whole pipeline those 5 s.
 const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
-/// The rest of go-redis's time is for the refusals.
-const GO_REDIS_RUN_MAX: Duration = Duration::from_secs(2);
+/// So much of go-redis's timeout is kept for the refusals.
+const REFUSALS_TIME: Duration = Duration::from_secs(1);
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
@@ -182,8 +182,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// Refuses all that is still to come of a pipeline which its client will soon send again. Returns whether that begins now.
     pub fn cut_short_if_due(&mut self) -> bool {
-        let is_due = self.library == Library::GoRedis
-            && self.busy_for() >= GO_REDIS_RUN_MAX
+        let is_due = matches!(self.library, Library::GoRedis { timeout } if self.busy_for() + REFUSALS_TIME >= timeout)
             && self.may_pipeline_have_written();
         is_due && !std::mem::replace(&mut self.is_cut_short, true)
     }
@@ -304,9 +303,9 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.busy_since.get_or_insert(now);
         self.heard_at.get_or_insert(now);
         let may_time_send = match self.library {
-            Library::RedisPy | Library::GoRedis => true,
+            Library::RedisPy | Library::GoRedis { .. } => true,
             Library::Other => !reads_along,
-            Library::Node | Library::Nameless => false,
+            Library::Node | Library::Patient => false,
         };
         let cannot_wait = is_stalled || (may_time_send && self.busy_for() >= SEND_WAIT_MAX);
         let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;

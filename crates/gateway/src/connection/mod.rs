@@ -53,7 +53,7 @@ const POLL_PAUSE: Duration = Duration::from_micros(100);
 const SOCKETS_PER_POLL: usize = 512;
 
 const TOO_SLOW: Reply = Reply::fixed_error(
-    "UNAVAILABLE the pipeline takes longer than its client would wait; nothing was changed, send this command again",
+    "UNAVAILABLE the pipeline takes longer than its client would wait; earlier commands have run, so send only the refused ones again",
 );
 
 struct Connection<R, W> {
@@ -208,7 +208,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let Some(writes) = request.writes() else {
             self.redirector.note(request.command.name);
             if request.command.name == "client" {
-                self.intake.library = Library::named_by(&request.words).unwrap_or(self.intake.library);
+                self.intake.library =
+                    self.intake.library.named_by(&request.words).unwrap_or(self.intake.library);
             }
             return Ok(request);
         };
