@@ -38,7 +38,7 @@ Tests: `gateway::pipelines`, and `a_client_is_not_kept_from_sending_however_long
 
 **Found by** an independent test of the fixes above.
 
-**A client that left its replies unread for a minute was closed** when memory ran out, and sent its pipeline again. A client that has written is now never closed for that. Its large replies become errors, also within a list that it has begun to take.
+**A client that left its replies unread for a minute was closed** when memory ran out, and sent its pipeline again. A client whose latest pipeline has written is now never closed for that. A first version spared all that had ever written, and in an independent test hung readers then kept others from large values for good. Its large replies become errors, also within a list that it has begun to take.
 Test: `a_client_that_has_written_is_not_closed…`.
 
 **Cost.** Each such client keeps its small replies, and one value that it has begun to take, for as long as it stays connected. So enough of them keep others from large values, and no longer for only a minute.

@@ -172,6 +172,12 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         }
     }
 
+    /// The same as [`Intake::may_pipeline_have_written`], but also once all of that pipeline has run.
+    pub fn may_latest_pipeline_have_written(&self) -> bool {
+        let Lull { received_bytes, follows_write, .. } = self.lulls[1];
+        self.may_pipeline_have_written() || (follows_write && received_bytes == self.input.received_bytes)
+    }
+
     /// A short lull may lie between two pieces of one pipeline, if those would not have fitted in one.
     pub fn may_pipeline_have_written(&self) -> bool {
         let [earlier, last] = self.lulls;

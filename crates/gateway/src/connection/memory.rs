@@ -11,7 +11,7 @@ use crate::budget::{Holdings, RESERVE_BYTES};
 use crate::store::{Access, Store};
 
 /// A client that has taken none of its replies for this long is **deaf**. If others need its memory, its large replies
-/// become errors. It is not closed, for it would send its writes again.
+/// become errors. It is not closed if its pipeline has written, for it would send that again.
 const DEAF_AFTER: Duration = Duration::from_secs(60);
 /// The same for a client that has never written. It can send everything again without harm, so it may be closed.
 const READER_DEAF_AFTER: Duration = Duration::from_secs(1);
@@ -153,7 +153,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             Step::DropWrites if self.is_deaf() => {
                 self.pipeline.drop_replies(Access::Write);
                 self.output.drop_replies(Access::Write);
-                if self.pipeline.has_had_write {
+                if self.intake.may_latest_pipeline_have_written() {
                     self.output.cut_begun_reply();
                     // What is left is owed to it again.
                     self.taken.0 = self.session.store.worker.recently();
