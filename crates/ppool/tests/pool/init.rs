@@ -126,8 +126,9 @@ fn a_gateway_that_outlives_its_pool_serves_the_next_and_no_watch_carries_over() 
     let nodes = ["mender0", "box0", "box1", "box2", "witness0"];
     nodes.iter().for_each(|name| pool.kill(name));
     nodes[1..].iter().for_each(|name| fs::remove_file(pool.node(name).file.unwrap()).unwrap());
-    nodes.iter().for_each(|name| pool.revive(name));
+    nodes[1..].iter().for_each(|name| pool.revive(name));
     pool.run(&["init"]);
+    pool.revive("mender0");
     eventually("the gateway serves the new pool", || wire.call("GET k") == "$-1");
     eventually("it writes there", || wire.call("SET k new") == "+OK");
     wire.expect("MULTI => +OK \n SET k unguarded => +QUEUED \n EXEC => *-1 \n GET k => $3 new");
