@@ -7,7 +7,7 @@
 //! A poster whose word has stood still CASes it to zero, on either box. No later attempt then gets its permit, and all
 //! earlier ones were in vain. So only the one that the word named is open, and the bucket itself tells its fate.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -82,7 +82,34 @@ pub struct Hold {
     pub places: [Pigeonhole; 2],
     pub bucket: Bucket,
     /// What it has last put in both words.
-    pub word: Cell<u64>,
+    word: Cell<u64>,
+    /// Each CAS for a permit that it has not looked at yet, with what the word should have been.
+    asked: RefCell<Vec<(u64, Ticket)>>,
     /// What the last run of the increment has come to.
     pub result: Cell<Option<Increment>>,
+}
+
+impl Hold {
+    pub fn new(places: [Pigeonhole; 2], bucket: Bucket) -> Hold {
+        let word = places[0].post.claimed().0.into();
+        Hold { places, bucket, word, asked: RefCell::default(), result: None.into() }
+    }
+
+    pub fn ask_for(&self, permit: Permit) {
+        let expected = self.word.replace(permit.0);
+        self.asked.borrow_mut().extend(self.places.iter().map(|it| (expected, it.cas(expected, permit.0))));
+    }
+
+    pub fn answers(&self) -> Vec<Ticket> {
+        self.asked.borrow().iter().map(|(_, answer)| answer.clone()).collect()
+    }
+
+    /// Whether it has got every permit that it has asked for since the last look. The latest alone proves nothing: once
+    /// its post is taken back, the poster's next may be in the same batch, and bring the same permit to the same word.
+    pub fn has_kept_post(&self) -> bool {
+        let has_won = |(expected, answer): &(u64, Ticket)| {
+            answer.peek().is_some_and(|it| it.is_ok_and(|it| it == expected.to_le_bytes()))
+        };
+        self.asked.take().iter().all(has_won)
+    }
 }

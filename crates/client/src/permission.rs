@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use fabric::{Flush, Ticket};
+use fabric::Flush;
 use futures::future::join_all;
 use layout::Permit;
 use protocol::Rank;
@@ -12,15 +12,14 @@ use smallvec::SmallVec;
 
 use crate::call::{Batch, Call};
 use crate::error::Error;
-use crate::hold::{Pigeonhole, note_address};
+use crate::hold::{Hold, Pigeonhole, note_address};
 use crate::outbox::receipt;
 
 /// One attempt's permit, for all the posts in its batch.
 pub struct Permission {
     permit: Permit,
     rank: Rank,
-    /// Each call, what its words should have been, and what they were.
-    asked: Vec<(Rc<Call>, u64, [Ticket; 2])>,
+    asked: Vec<(Rc<Call>, Rc<Hold>)>,
 }
 
 impl Permission {
@@ -39,8 +38,8 @@ impl Permission {
                     noted.push(lease);
                 }
             }
-            let expected = hold.word.replace(permit.0);
-            asked.push((call.clone(), expected, hold.places.each_ref().map(|it| it.cas(expected, permit.0))));
+            hold.ask_for(permit);
+            asked.push((call.clone(), hold.clone()));
         }
         Some(Box::new(Permission { permit, rank, asked }))
     }
@@ -53,15 +52,13 @@ impl Permission {
     /// Must come before the swap. It gives back the posts that have not got the permit, and then the others must run again.
     pub async fn confirm(&self, step: &Step) -> Result<(), Fault> {
         let context = step.context();
-        let answers = join_all(self.asked.iter().flat_map(|(.., answers)| answers.clone()));
+        let answers = join_all(self.asked.iter().flat_map(|(_, hold)| hold.answers()));
         context.host.timeout((context.suspect_after() * 4).max(context.patience() * 2), answers).await;
         let mut outcome = Ok(());
-        for (call, expected, answers) in &self.asked {
-            let has_won =
-                |it: &Ticket| it.peek().is_some_and(|it| it.is_ok_and(|it| it == expected.to_le_bytes()));
+        for (call, hold) in &self.asked {
             // If the index has grown, the poster would ask another bucket.
-            let is_in_place = call.hold.as_ref().is_some_and(|hold| hold.bucket == step.bucket);
-            if !answers.iter().all(has_won) || !is_in_place {
+            let is_in_place = hold.bucket == step.bucket;
+            if !hold.has_kept_post() || !is_in_place {
                 call.fail(Error::Busy);
                 outcome = Err(Fault::Raced);
             }
@@ -71,8 +68,7 @@ impl Permission {
 
     /// Tells each poster what its receipt will be if the swap that follows is committed.
     pub fn leave_drafts(&self) {
-        let have_run = self.asked.iter().filter(|(call, ..)| call.run.get().is_ok());
-        for hold in have_run.filter_map(|(call, ..)| call.hold.as_ref()) {
+        for (_, hold) in self.asked.iter().filter(|(call, _)| call.run.get().is_ok()) {
             let Some(result) = hold.result.get() else { continue };
             let draft = receipt(Some(Ok(result)), self.asked.len()).encode_draft(self.permit);
             hold.places.iter().for_each(|place| place.write_receipt(&draft));
