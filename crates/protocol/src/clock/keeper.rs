@@ -64,7 +64,9 @@ pub struct Timekeeper {
     /// This node's wall clock when it first saw a time on the boxes. A step counts from then on.
     first_wall_ms: Option<i64>,
     /// It has heard a node on another machine.
-    pub has_heard_strangers: bool,
+    has_heard_strangers: bool,
+    /// It has seen a recent reading of one, which it does before it can count a vote.
+    has_seen_strangers: bool,
     /// The last majority that was not for the kept time, and how many checks in a row have found it.
     streak: Option<(i64, usize)>,
     calm_checks: usize,
@@ -97,6 +99,7 @@ impl Timekeeper {
             is_synchronised: false,
             first_wall_ms: None,
             has_heard_strangers: false,
+            has_seen_strangers: false,
             streak: None,
             calm_checks: 0,
             lonely_checks: 0,
@@ -197,6 +200,17 @@ impl Timekeeper {
     /// Whether the time is in doubt, or this node's wall clock is being corrected.
     pub fn disagrees(&self, own: Own) -> bool {
         self.time(own).is_vague || self.kept_ms.is_some_and(|kept_ms| !self.agree(kept_ms, own.wall_ms))
+    }
+
+    /// Notes a node's kept time that is on a box. An old one may be this machine's, from before a reboot.
+    pub fn see(&mut self, id: Voter, theirs_ms: i64, own: Own) {
+        let is_recent = self.agree(theirs_ms, self.kept_ms.unwrap_or(own.wall_ms));
+        self.has_seen_strangers |= is_recent && id.machine != self.id.machine;
+    }
+
+    /// Whether nothing has shown that the pool has another machine.
+    pub fn is_sole_machine(&self) -> bool {
+        !self.has_heard_strangers && !self.has_seen_strangers
     }
 
     /// Notes a kept time that is on a box. It may be old, so it shows only that the pool has got that far.

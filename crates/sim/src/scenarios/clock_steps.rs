@@ -136,3 +136,33 @@ fn no_hold_goes_by_a_clock_that_keeps_stepping_against_the_others_of_its_machine
         require(refused == 10, &format!("{} holds go by the wrong clock", 10 - refused))
     });
 }
+
+/// After a power loss, the first clock to start would be believed at once.
+fn tells_disks_of_others(server: &Server, before: Option<u64>) -> Result<(), String> {
+    let word = server.node().context.clock.time_for_disks(before).filter(|&word| Some(word) >= before);
+    let reminder = word.and_then(|word| layout::ClockReading::reminder(word).as_reminder());
+    require(!reminder.ok_or("it tells no time")?.is_sole_machine, "the disks know of only one machine")
+}
+
+#[test]
+fn a_node_that_has_just_started_does_not_call_its_machine_the_only_one() {
+    play_on(roomy, async |pool, _| {
+        pool.world.sleep(ms(1000)).await;
+        let mut config = pool.recipe.client.clone();
+        config.timing.clock.beat = ms(1000);
+        let server = Server::connect(pool.operator(), &pool.addresses(), config).await;
+        tells_disks_of_others(&server.map_err(|error| error.to_string())?, None)
+    });
+}
+
+#[test]
+fn a_node_that_doubts_the_time_still_tells_the_disks_of_other_machines() {
+    play_on(roomy, async |pool, _| {
+        let stepped = [start(pool, Role::Server, 7, 0)];
+        let server = connected(pool, &stepped[0]).await?;
+        pool.world.sleep(ms(1000)).await;
+        let before = layout::Reminder { kept_ms: server.latest_ms(), is_sole_machine: true, clock_mark: 0 };
+        set_clocks(&stepped, HOUR_MS);
+        tells_disks_of_others(&server, Some(before.to_word()))
+    });
+}
