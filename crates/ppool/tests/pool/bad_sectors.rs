@@ -19,6 +19,11 @@ fn with_bad_sectors(variables: &[(&str, &str)]) -> Pool {
     succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
     let mut command = pool.node("box0").command();
     pool.spawn("box0", command.env("LD_PRELOAD", library).env("BAD_IF", VALUE).envs(variables.to_vec()));
+    // The scrub may have just made its pass, and a quiet pool's next is minutes away.
+    eventually("the box has met the sector", || {
+        pool.command(&["check"]).output().unwrap();
+        has_logged(&pool, "cannot be read")
+    });
     pool
 }
 
@@ -29,7 +34,6 @@ fn has_logged(pool: &Pool, words: &str) -> bool {
 #[test]
 fn an_unreadable_sector_is_repaired_like_other_damage() {
     let pool = with_bad_sectors(&[]);
-    eventually("the box has met the sector", || has_logged(&pool, "cannot be read"));
     assert!(has_logged(&pool, "damage for the pool to repair"), "the box has ended");
     pool.wait_until_healthy();
     eventually("it is repaired", || pool.check()["sound"] == true);
