@@ -317,7 +317,9 @@ fn a_machine_that_was_right_when_the_pool_stopped_needs_no_probation() {
         pool.kill(&last);
         pool.world.sleep(HOLD * 10).await;
         drop(start(pool, Role::Meta, 1, 0));
-        let taken = take(&connected(pool, &start(pool, Role::Server, 1, 0)).await?, "seat").await;
+        let server = connected(pool, &start(pool, Role::Server, 1, 0)).await?;
+        let taken = take(&server, "seat").await;
+        require(server.now().is_ok(), "its time is in doubt")?;
         require(taken == Ok(true), &format!("a hold ends as {taken:?}"))
     });
 }

@@ -1,6 +1,9 @@
 //! Doublings of the index, and moves, that `recover-map` forgets. Two boxes without a replica are down meanwhile, and only their map
 //! is left afterwards.
 
+mod blank_heaps;
+mod new_deeds;
+
 use layout::{Extent, Head, Label, Slot};
 
 use super::growth::{first_key_in, has_doubled, one_partition_of_many_keys, start_growing_mender};
@@ -667,6 +670,10 @@ enum Second {
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
 fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
+    recovers_a_map_from_before_a_move(deed, second, false);
+}
+
+fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slots: bool) {
     let is_marked = matches!(deed, DeedIs::GoneBackToFreed | DeedIs::GoneBackToTwoTimes);
     let loses_first_slot =
         is_marked || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
@@ -776,10 +783,10 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
             (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
         }
-        if deed == DeedIs::GoneBackWithNameplate {
+        if has_only_slots || deed == DeedIs::GoneBackWithNameplate {
             layout::Nameplate::PLACE.addresses.into_iter().for_each(|address| heir.damage(address, 0));
         }
-        if matches!(deed, DeedIs::GoneBackWithHeap | DeedIs::GoneBackWithNameplate) {
+        if has_only_slots || matches!(deed, DeedIs::GoneBackWithHeap | DeedIs::GoneBackWithNameplate) {
             heir.overwrite(pool.plan.segment_start(0), &vec![0; pool.plan.capacity_bytes() as usize]);
         }
         stop(pool, &holders[2]);

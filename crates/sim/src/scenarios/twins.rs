@@ -2,6 +2,7 @@
 
 mod equal_ranks;
 mod two_replicas;
+mod unfinished;
 
 use fabric::wire::lease_address;
 use layout::SLOT_BYTES;

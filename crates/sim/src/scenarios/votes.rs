@@ -312,20 +312,24 @@ fn no_rack_has_a_majority_of_the_votes() {
 /// Each has a catalog of its own, so both believe that they should lead.
 #[test]
 fn of_two_menders_that_do_not_know_of_each_other_one_stands_by() {
-    play(async |pool, caller| {
-        pool.catalog.depose(fabric::Time::MAX);
-        pool.start(Role::Mender);
-        pool.world.sleep(ms(10_000)).await;
-        let term = || pool.map().map(|map| map.term);
-        let before = term();
-        pool.world.sleep(ms(5000)).await;
-        require(term() == before, "they depose each other")?;
-        // Whichever stands by takes over.
-        pool.kill(&leading_mender(pool).ok_or("none leads")?);
-        restart(pool, &pool.network.boxes[..1]);
-        pool.eventually(ms(10_000), async || require(term() > before, "the other does not take over"))
-            .await?;
-        put_all(pool, &caller).await?;
-        recovers(pool).await
-    });
+    play_on_seeds(
+        20,
+        |_| (),
+        async |pool, caller| {
+            pool.catalog.depose(fabric::Time::MAX);
+            pool.start(Role::Mender);
+            pool.world.sleep(ms(10_000)).await;
+            let term = || pool.map().map(|map| map.term);
+            let before = term();
+            pool.world.sleep(ms(5000)).await;
+            require(term() == before, "they depose each other")?;
+            // Whichever stands by takes over.
+            pool.kill(&leading_mender(pool).ok_or("none leads")?);
+            restart(pool, &pool.network.boxes[..1]);
+            pool.eventually(ms(10_000), async || require(term() > before, "the other does not take over"))
+                .await?;
+            put_all(pool, &caller).await?;
+            recovers(pool).await
+        },
+    );
 }
