@@ -53,3 +53,61 @@ The run at `bdca0ee` missed six of the simulator's bugs and one of the model's. 
 | `fence-of-old-half-stays`, in the model | It takes two writes, a view change, a move and a new generation, which no small configuration has. | `move-new-generation-large`, after 18 million worlds. The table names it. |
 
 `unchecked-clock-expires` took 2,332 seeds, for the time that the boxes remember now stands in front of it. It has a script too: a pool's first mender starts alone, with a fast clock.
+
+## After format 6
+
+The run at `218921e7` gave each bug its script and 600 seeds, and missed 38 of 422. None led to a fault in the store. We first ran the 611 quickest scripts against nearly each, on one seed,
+which takes half a minute for a bug. That found a script for a third of them. More seeds for a bug's own script helped with only two.
+
+**Still missed: `slow-rivals-take-turns`.** It only shortens a wait, and decides no answer. Its script passes with the bug, and so do the 737 quickest. We did not find out why.
+
+### Another script catches them
+
+| bug | the script that the table names now | what it sees |
+|---|---|---|
+| `get-returns-uncommitted` | `the_note_of_a_write_vouches_for_no_twin…` | The history is not linearizable. |
+| `condition-from-primary-alone` | `a_read_finds_no_key_alive…` | A get misses a put that was seen. |
+| `read-from-one-holder` | `what_was_read_amid_a_view_change…` | An image undoes what was read. |
+| `third-not-waited-for` | `…to_a_move_whose_deed_is_damaged` | A get misses the last write. |
+| `time-read-before-the-intents` | `a_transaction_does_not_rest_on_a_deadline…` | A bid takes effect after the end. |
+| `third-not-heard` | `a_damaged_replica_is_quarantined_before…` | A replica is active too early. |
+| `revoking-box-not-heard`, `third-replica-unheard` | `a_call_that_has_waited_for_one_lease…` | A step does without a box that is up. |
+| `unchecked-box-is-one-of-two` | `a_write_without_its_witnesses_is_refused…` | The write ends unknown. |
+| `half-a-move-answers` | `a_moving_key_is_served_by_its_two_sound_replicas` | A refusal. No script that we ran shows a wrong answer. |
+| `combiner-waits-for-a-sweep` | `no_increment_waits_for_a_combiner_that_is_cut_off` | An increment is late. No box is full there, so that is probably the second edit alone. |
+| `dropped-write-is-called-off` | `a_write_whose_future_is_dropped…` | Twelve writes are called off. |
+| `deposed-mender-does-not-wait` | Its own, now on 20 seeds | Only seed 13 is known to fail, so other dice may lose it again. |
+
+### The edit had ceased to remove the rule
+
+| bug | what else does the same, and is now removed too |
+|---|---|
+| `get-leaves-no-notch` | A get confirms its state in a second place, before it fills the cache. |
+| `reader-leaves-its-batch-too-early` | Securing an answer commits a state that one box has. |
+| `note-for-a-revoked-lease` | The primary's choice checks the leases too. It also has a new script. |
+| `later-pass-believes-what-was-kept` | A move commits any lone state of an older generation. That rule does not apply where a position has lost its replica, so the older one is not redundant. No script has that case. |
+
+### They needed a script of their own
+
+These end in a wrong answer without the rule:
+
+| bug | why it was missed | script |
+|---|---|---|
+| `write-stays-in-parent` | It had none, and 600 seeds are too few. | `naps.rs`: a put sleeps through a doubling. |
+| `two-winners` | The random sale no longer shows it. | `naps.rs`: a call sleeps between its look and its clock. |
+| `wiped-word-frees-an-array`, `earlier-owner-is-believed`, `first-slot-speaks-for-all` | The search of the heap finds the move too. | `forgotten/blank_heaps.rs`: the heap and the nameplate are lost as well. |
+
+The others look at the boxes, the map or the clock. They show that a rule is kept, not that an answer needs it. The reasons are from reading the code.
+
+| bug | why it was missed | script |
+|---|---|---|
+| `get-answers-from-the-first-follower`, `base-from-the-first-follower`, `note-for-a-new-lease` | The primary's commit note now chooses the twin, so the old histories stay right. | `twins/unfinished.rs` |
+| `first-follower-is-left-behind` | The call makes the state again in a new view, which is safe and costs more. | the same |
+| `skipped-state-not-vouched-for` | The reader leaves a voucher on the primary too. | the same |
+| `jump-taken-for-wrong`, `the-silent-lose-their-votes` | Their scripts only took holds, which also succeed while the time is in doubt. | `safeguards.rs` |
+| `absences-do-not-add-up` | Two boxes that have passed no longer wait for the third. The sum still decides when it is replaced. | the same |
+| `move-onto-a-dead-box` | Its script strikes after a fixed count of the leader's reads. The new one strikes at the consent. | the same |
+| `map-not-secured`, `list-settled-without-grace`, `one-rack-holds-the-witnesses` | The first had no script. We did not trace the other two. | the same |
+| `only-the-last-machine-is-spared` | A hold also succeeds during a probation. | Its script now asks for the time too. |
+| `followed-deed-stays-old` | Not traced. | `forgotten/new_deeds.rs` |
+| `intents-in-one-wave` | The wasted calls stay below the old script's limit. | `waves.rs` |
