@@ -221,3 +221,45 @@ for timers, and the frames show the load.
 | Every connection breaks, and is made again | 65 ms | 3,833 frames |
 | A nearly empty box restarts, and rejoins | 446 ms | |
 | Grace after 100 servers die | 1,021 ms | |
+
+## The last runs on format 5
+
+| what | at | outcome |
+|---|---|---|
+| 20,000 fresh seeds from 97,000,000 on | `bdca0ee` | One failed, and not by a wrong answer. In seed 97,009,187 a box was accused for a damaged copy of its stamps, which the search does not excuse. |
+| The next 5,000, with debug assertions | `c9241e2` | None failed. |
+| 5,000 seeds of sectors from 1,000,000,200,000 on | `bdca0ee` | One false alarm of the audit, which is mended. The first 2,000 then passed at `c60a989`. |
+| The 391 planted bugs, each against its script, or else 400 seeds or more | `bdca0ee` | Six were missed, and have [scripts that catch them](planted-bugs-that-were-missed.md#after-answers-came-to-wait-for-the-second-follower) now. |
+| The table again, with 394 bugs | `c60a989` | All were caught: 291 by scripts, and 103 by the search within 1,500 seeds. Fifteen of those 103 name a script that misses them. |
+| The model's 91 planted rules | `bdca0ee` | 85 were caught, and 5 are marked as harmless. One was missed, and is caught by a new large configuration, which passes with the rule (34 million worlds, at `c60a989`). |
+| The large models | `bdca0ee` | The other 16 of a bucket, the 6 of the map and those of twins pass. The five random walks pass with 2 million worlds each, a tenth of their default. |
+| Each of the six fuzzers, for three minutes on a busy machine | `bdca0ee` | Nothing was found, in 30,000 to 900,000 inputs each. |
+
+Both failed seeds [have been traced](tighter-excuses.md#four-seeds-that-were-traced-later). The last search of a million seeds was of format 4, at `214e4c9`: [9 failed](bug-six-alarms-of-the-search.md), none by a wrong answer.
+Two seeds of a later search [lost an acknowledged write](bug-a-revoked-lease-hides-a-write.md) to a box that forgot a flushed swap.
+
+### The check of the promises
+
+Format 6 first had one partial run, on an early build with witnesses, and a machine with three to six times more work than cores. Seed 6102 made 938,000 calls and 290 faults in 51 of 59 scenarios, and found no wrong answer.
+P21, P22, P25, P28 to P32, P37 and P42 were broken, by refusals, late calls and one unknown write. P21 and P31 met [known issues](../docs/known-issues.md). Load is the likely cause of the others, which has been shown only for P22.
+That build lacked exports at one instant, the present rules for clocks, and later fixes.
+
+The last whole run was **on format 5, which had no witnesses**: `c98d89a` with seed 4201. It made 2.9 million calls and 455 faults. 39 promises were kept and 3 broken.
+
+| promise | verdict | |
+|---|---|---|
+| P1 to P5: crashes, a lost box, power, the medium, an empty disk | kept | |
+| P6: an old disk | **broken** | `same-corner` got older values, as it does in about half of all runs. [Witnesses](witnesses.md) address that. |
+| P7 to P17: right answers, expiry, clocks, damage, pipelines | kept | |
+| P18 to P20: transactions, `WATCH`, scripts | kept | |
+| P21: no majority, no answer | **broken** | `two-out`: four gets were refused whose keys had at most one of the two boxes that were out. That fits a [known issue](../docs/known-issues.md), a key that is refused for two boxes of another. |
+| P22 to P25: two of three, after a power loss, no failover, meta is down | kept | In this run only: testers have broken P22 and P23 with [known issues](../docs/known-issues.md). |
+| P26 to P30: a full pool, collection, deadlines, no failure, hot keys | kept | |
+| P31: it heals by itself | **broken** | `same-disk`: two paused boxes ended the mender's term, the third was killed, and one came back old. The pool waited for `trust-disk`. Witnesses address that too. |
+| P32 to P37: operations | kept | |
+| P38 to P40: outsiders and hostile clients | kept | |
+| P41: as Redis does | kept | This run did not meet the [known issue](../docs/known-issues.md) of the lines that two errors name. |
+| P42: other settings | kept | Only TLS, etcd and the library are checked. |
+
+**Testers** who had not written the code also attacked `6ab57bc` on real processes, with their own loads and checkers, and then the fixes. They reported 22 bugs, and 16 more in or beside the fixes.
+The journal says who found each. The last of them still found new ones, mostly with old disks, so expect more there.
