@@ -16,7 +16,7 @@ It also ends only in the generation in which that was seen, for a later one may 
 
 **Cost.** The mender reads the children's slots once more. While a box is out, its partitions that were splitting stay so. The keys that have moved then take their room twice, and a get of an absent key takes the slow path.
 
-**What is left.** A server that has found a box short of room sheds all the same, for otherwise one box that is out could stop the deletes of a full pool.
+**What is left.** A server that has found a box short of room sheds all the same, for otherwise one box that is out could stop the deletes of a full pool. So [does the mender](bug-a-waiting-doubling-fills-the-boxes.md).
 And an earlier release may have ended a doubling beside a replica that lags. In both cases the keys have two copies until the scrub has come by.
 
 **Tests.** `a_last_replica_keeps_the_keys_of_a_child_that_it_has_missed`, `a_last_replica_that_has_lagged_through_doublings_hides_no_key`.

@@ -140,6 +140,19 @@ impl<'a> Brood<'a> {
         stream::iter(runs).map(finish_run).buffer_unordered(LANES).try_collect().await
     }
 
+    /// Frees the room that the parents take for keys that have moved.
+    pub async fn shed(&self) -> Result<(), Error> {
+        let shed = async |index| {
+            let deadline = self.node.context.host.now() + self.config.timeout;
+            match Retry::shed(self.node, Bucket { partition: self.partition, index }, deadline).await {
+                // One lost bucket must not keep the room of all that follow it.
+                Err(Error::Corrupt) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        stream::iter(self.children()).map(shed).buffer_unordered(self.in_flight()).try_collect().await
+    }
+
     async fn split(
         &self,
         children: impl IntoIterator<Item = u32>,

@@ -18,7 +18,7 @@ use crate::cap::{Debt, Work, is_capped};
 use crate::leader::Leader;
 use crate::scrub::positions;
 use crate::setback::Setback;
-use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
+use crate::widen::{keep_level_words, require_room, runs_short, splits_that_fit, widen};
 
 /// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
 const CHILDREN_AT_ONCE: u32 = 256 << 10;
@@ -278,6 +278,7 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let spreads: Vec<_> = widen_meanwhile(leader, map.level(), spreads.collect()).await;
     let mut finished = Vec::from_iter(spreads.iter().flatten().copied());
     if finished.is_empty() {
+        shed_where_short(leader).await?;
         outcomes.into_iter().chain(spreads.into_iter().map(|it| it.map(drop))).collect::<Result<(), _>>()?;
         return if lacks_room { Err(NO_ROOM) } else { Ok(false) };
     }
@@ -300,6 +301,36 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         tracing::info!(level, buckets, "the index has doubled");
     }
     Ok(true)
+}
+
+/// A doubling that waits for a box has the keys that moved twice. That must not be what fills the other boxes.
+async fn shed_where_short(leader: &Leader<'_>) -> Result<(), Setback> {
+    let map = leader.node.map();
+    let generation = |brood: &Brood| map.partition(brood.partition()).membership.generation();
+    let mut broods = Brood::all(&leader.node, leader.config, &map);
+    broods.retain(|brood| {
+        let [is_borne, has_shed] = [&leader.borne, &leader.shed]
+            .map(|done| done.borrow().get(&brood.partition()) == Some(&generation(brood)));
+        is_borne && !has_shed
+    });
+    if broods.is_empty() {
+        return Ok(());
+    }
+    let ask = async |(box_id, _)| {
+        leader.council.serving(box_id)?;
+        let answer = leader.host().timeout(leader.config.patience, runs_short(leader, box_id)).await;
+        answer?.ok()?.then_some(box_id)
+    };
+    let short = Vec::from_iter(join_all(map.members().map(ask)).await.into_iter().flatten());
+    broods.retain(|brood| !map.partition(brood.partition()).on(|it| short.contains(&it)).is_empty());
+    let mut outcome = Ok(());
+    for brood in &broods {
+        match brood.shed().await {
+            Ok(()) => drop(leader.shed.borrow_mut().insert(brood.partition(), generation(brood))),
+            Err(error) => outcome = Err(error.into()),
+        }
+    }
+    outcome
 }
 
 /// Behind fences most parents are frozen without a write. That is worth a short wait, and no long one.

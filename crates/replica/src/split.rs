@@ -153,11 +153,24 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
         let tier = if tier == Tier::Delete && load.outgrows_reserve(step) { Tier::Settle } else { tier };
         advance(step, plan, tier, add_load).await?
     };
+    Ok(Split { is_slow: load.is_slow, ..taken_in(step, split, &state).await? })
+}
+
+/// Takes up a split whose child somebody has borne.
+pub(crate) async fn find_born(step: &Step, split: &Split) -> Result<Split, Fault> {
+    look(step).await?;
+    let (_, latest) = step.holder(step.heard().latest()?)?;
+    step.require_born(&latest)?;
+    taken_in(step, split, &reach(step, latest.rank()).await?).await
+}
+
+/// How far a split has come in this state of its child, which must be committed.
+async fn taken_in(step: &Step, split: &Split, state: &State) -> Result<Split, Fault> {
     let is_unborn = step.is_unborn(state.rank, state.unborn);
     let taken = Taken::shown_by(&step.heard(), state.rank, is_unborn).ok_or(Fault::Raced)?;
     secure_read(step, state.rank).await?;
     let keys = state.entries.iter().map(|entry| entry.fingerprint).collect();
-    Ok(Split { taken: Some((taken, keys)), is_slow: load.is_slow, is_announced: true, ..*split })
+    Ok(Split { taken: Some((taken, keys)), is_announced: true, ..*split })
 }
 
 /// Drops from the parent what its child has taken. If it `renews`, it also copies the first value that stays. That only

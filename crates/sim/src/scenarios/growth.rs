@@ -376,6 +376,51 @@ fn a_doubling_without_meta_leaves_room_for_calls() {
     });
 }
 
+/// The children are born while there is room to spare, so their parents keep the keys.
+#[test]
+fn a_doubling_that_waits_for_a_box_gives_its_room_to_puts() {
+    let adjust = |recipe: &mut Recipe| {
+        make_roomy(recipe, 3, 1);
+        recipe.region_bytes = (600 << 10) + 512 * (4096 + 136);
+    };
+    play_on_seeds(2, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        pool.auditor.is_hasty.set(true);
+        let keys_in = |percent: u64| pool.plan.capacity_bytes() * percent / 100 / 1800;
+        let fill = async |numbers: std::ops::Range<u64>| {
+            for number in numbers {
+                let put = async || {
+                    let outcome = caller.server.put(format!("k{number}"), vec![7; 1800]).await;
+                    outcome.map_err(|it| format!("a put ends as {it:?} at {}%", number * 100 / keys_in(100)))
+                };
+                pool.eventually(ms(5000), put).await?;
+            }
+            Ok::<_, String>(())
+        };
+        fill(0..keys_in(30)).await?;
+        pool.world.sleep(ms(1000)).await;
+        start_dogged_mender(pool, |config| (config.levels_max, config.occupied_share_max) = (1, 0.1));
+        upon(pool, |pool, access, _| {
+            let is_shown =
+                raises_epoch(access) && pool.map_on(access.target).is_some_and(|it| it.level() == 1);
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(100))).is_some()
+        })
+        .await?;
+        let out = &pool.network.boxes[2];
+        out.lose_power(&pool.world);
+        pool.world.sleep(ms(3000)).await;
+        require(pool.map().is_some_and(|it| it.partitions[0].growth.is_splitting()), "no doubling waits")?;
+
+        fill(keys_in(30)..keys_in(79)).await?;
+        for number in 0..keys_in(79) {
+            let found =
+                caller.server.get(format!("k{number}").as_bytes()).await.map_err(|it| it.to_string())?;
+            require(found.is_some_and(|it| it.value == vec![7; 1800]), "a value is lost")?;
+        }
+        Ok(())
+    });
+}
+
 /// The mender's own writes take a segment under its lease, just before its swap to hold that segment for the index. Its
 /// term ends before the answers come. If it closed the segment then, a sweep would hand out what those writes still fill.
 #[test]
