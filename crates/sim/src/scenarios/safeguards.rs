@@ -160,3 +160,18 @@ fn no_list_is_settled_while_a_sleeper_may_go_by_the_old_one() {
         require(is_revoked, "the sleeper still has a lease")
     });
 }
+
+/// No mender is there to write the notch anew.
+#[test]
+fn a_server_undoes_a_flipped_bit_in_a_notch() {
+    let adjust = |recipe: &mut Recipe| recipe.has_witness_boxes = true;
+    play_on(adjust, async |pool, caller| {
+        let (boxes, address) = (&pool.network.boxes, layout::Series::NOTCH_ADDRESS);
+        kill_all(pool, Role::Mender);
+        boxes[0].lose_power(&pool.world);
+        pool.eventually(ms(5000), async || put_all(pool, &caller).await).await?;
+        pool.world.sleep(ms(500)).await;
+        boxes[1].damage(address, boxes[1].word(address) ^ 1 << pool.world.dice.below(64));
+        done(put(pool, &caller, 0).await)
+    });
+}
