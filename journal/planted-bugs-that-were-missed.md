@@ -87,6 +87,8 @@ which takes half a minute for a bug. That found a script for a third of them. Mo
 | `note-for-a-revoked-lease` | The primary's choice checks the leases too. It also has a new script. |
 | `later-pass-believes-what-was-kept` | A move commits any lone state of an older generation. That rule does not apply where a position has lost its replica, so the older one is not redundant. No script has that case. |
 
+The scripts of the last three pass if only the other guard is removed.
+
 ### They needed a script of their own
 
 These end in a wrong answer without the rule:
@@ -111,3 +113,18 @@ The others look at the boxes, the map or the clock. They show that a rule is kep
 | `only-the-last-machine-is-spared` | A hold also succeeds during a probation. | Its script now asks for the time too. |
 | `followed-deed-stays-old` | Not traced. | `forgotten/new_deeds.rs` |
 | `intents-in-one-wave` | The wasted calls stay below the old script's limit. | `waves.rs` |
+
+### Five more, after the next fixes
+
+We then gave every bug that names a script to that script again. Five that had been caught at `218921e7` were now missed, also by 600 seeds. Twelve others are found only by the search, as before.
+The bugs that name no script were not run again.
+
+| bug | why it was missed | what catches it now |
+|---|---|---|
+| `taken-children-count-as-born` | Spreading the births splits those children too. | The edit removes both. |
+| `quarantine-at-first-hearing` | The check of the commit notes hears the replicas again too. | the same |
+| `scan-does-not-prolong-the-overlap` | A client whose address has not fetched the new map gets everything. | the same |
+| `flipped-bit-costs-the-notch` | Not traced. | A script with no mender, in which the put ends unknown. |
+| `write-before-a-cut-takes-no-guard` | Its script needs luck. | It has 24 seeds, and seed 21 fails. Other dice may lose it again. |
+
+The scripts of the first three pass if only the newer guard is removed.

@@ -152,7 +152,7 @@ fn an_export_is_not_torn_by_a_coordinator_that_began_before_it() {
 /// It has just been shown that the cut is yet to come. Others write after the cut, and read its key, before it wakes.
 #[test]
 fn a_write_that_is_held_up_across_the_cut_does_not_land_before_it() {
-    play_on(few_buckets, async |pool, _| {
+    play_on_seeds(24, few_buckets, async |pool, _| {
         let (traffic, nodes) = Traffic::start_all(pool).await?;
         for round in 0..8 {
             // The grace waits for the lease of one that is dead.
