@@ -17,6 +17,11 @@ pub struct Holder {
     pub acknowledged: Epoch,
 }
 
+/// In place of an acknowledgement, it says that the holder's steps are waiting for a slow disk.
+pub(crate) const AWAITS_DISK: Epoch = Epoch(u64::MAX);
+/// Such steps may take this many times as long as others, and a grace waits as many times as long for them.
+pub(crate) const SLOW_DISK_FACTOR: u32 = 8;
+
 pub async fn epoch(link: &Link) -> Result<Epoch, Broken> {
     link.read(Scratch::of(link.greeting()).epoch, 8, Flush::No).word().await.map(Epoch)
 }
@@ -237,7 +242,9 @@ pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration)
     let mut awaited: Option<Vec<Pass>> = None;
     loop {
         let mut late = holders(link).await?.split_off(SERVER_SLOTS_START as usize);
-        late.retain(|holder| holder.pass.key != 0 && holder.acknowledged < epoch);
+        late.retain(|holder| {
+            holder.pass.key != 0 && (holder.acknowledged < epoch || holder.acknowledged == AWAITS_DISK)
+        });
         // Whoever claims a slot later begins with this epoch, though it takes a moment to say so.
         let awaited = awaited.get_or_insert_with(|| late.iter().map(|it| it.pass).collect());
         late.retain(|holder| {
@@ -246,7 +253,8 @@ pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration)
                 .is_ok_and(|nth| awaited[nth] == holder.pass)
         });
         let waited = host.now() - began;
-        if late.is_empty() || waited >= patience {
+        let awaits_disk = late.iter().any(|holder| holder.acknowledged == AWAITS_DISK);
+        if late.is_empty() || waited >= if awaits_disk { patience * SLOW_DISK_FACTOR } else { patience } {
             if !late.is_empty() {
                 tracing::info!(leases = late.len(), "revoking leases that did not acknowledge the epoch");
             }

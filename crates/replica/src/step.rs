@@ -8,6 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{self, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{Ticket, Time};
@@ -109,6 +110,15 @@ pub struct Step {
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
 
+/// That of the second quickest replica, for a step can do without the slowest.
+#[inline]
+fn sync_time_of_two(routes: &PerReplica<Option<Route>>) -> Duration {
+    let mut times =
+        routes.0.each_ref().map(|it| it.as_ref().map_or(Duration::MAX, |it| it.lease.sync_time()));
+    times.sort_unstable();
+    if times[1] == Duration::MAX { Duration::ZERO } else { times[1] }
+}
+
 /// What a step knows of its large reads.
 #[derive(Default)]
 pub struct Haul {
@@ -144,15 +154,16 @@ impl Step {
             let lease = era.lease(site.box_id)?;
             Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index) })
         };
+        let routes = PerReplica(Replica::ALL.map(route));
         Step {
             bucket,
             blobs: RefCell::default(),
             haul: RefCell::default(),
             node: node.clone(),
-            deadline: node.begin_step(deadline),
+            deadline: node.begin_step_on_disk(deadline, sync_time_of_two(&routes)),
             began: node.context.host.now(),
             last_deadline: deadline,
-            routes: PerReplica(Replica::ALL.map(route)),
+            routes,
             roomless: roomless.into(),
             insisted_on: Cell::default(),
             given_up: Cell::default(),

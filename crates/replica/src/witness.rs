@@ -113,7 +113,8 @@ impl Node {
             era.map.member(lease.box_id).filter(|_| !era.unchecked.contains(lease.box_id))?.witnesses;
         let passed = lease.standing.passed.borrow().clone()?;
         let links = self.witnesses.among(witnesses.all());
-        let limit = self.begin_step(Time::MAX).saturating_sub(self.context.tick_at.get());
+        let slowest = era.leases().map(|lease| lease.sync_time()).max().unwrap_or_default();
+        let limit = self.begin_step_on_disk(Time::MAX, slowest).saturating_sub(self.context.tick_at.get());
         let outcome =
             self.context.host.timeout(limit, passed.secure(&lease.link, witnesses, &borrow(&links))).await?;
         if outcome.is_err() {
