@@ -15,7 +15,7 @@ While that held only for lists of two, the maps that took a slow box back in del
 Commit 1459d59f was a first trial, which only held back lists that grow. The search then showed the same mistake in a list that keeps its length (seed 571 of 1,000): a box that was being drained gave its place to one that was down.
 It now stays until a witness-only successor can have notes. To wait for members too kept drains from ending beside a dead box, so there the list shrinks.
 
-**Cost.** Such a drain waits until the successor is back, or is drained itself.
+**Cost.** Such a drain waits until the successor is back, is drained itself, or [is given up](bug-a-drain-waits-for-a-dead-witness.md).
 
 **Tests.** `a_witness_that_is_lost_before_it_has_notes_joins_no_list`, `a_witness_that_is_lost_as_its_notes_are_first_read_joins_no_list`, `a_witness_that_is_drained_stays_until_its_successor_has_notes`,
 `a_newcomer_that_dies_before_it_holds_anything_costs_a_bare_pool_nothing`.

@@ -1,4 +1,12 @@
 //! Which boxes should be a box's [witnesses](protocol::witness). Pure functions of the map.
+//!
+//! The invariant: **the racks decide the shape of a list, and no absence weakens it.** As far as the pool's boxes allow, a list has
+//!
+//! - at least three witnesses;
+//! - no more than half of them in any other rack, so that it outlasts that rack once its own absentees are back;
+//! - three outside the box's own rack, for that may be one machine, which goes back to an image with all its boxes.
+//!
+//! A box that is gone gives up its place only if the list keeps that shape without it.
 
 use std::collections::BTreeMap;
 
@@ -26,22 +34,33 @@ pub fn racks(map: &Map) -> Vec<BoxSet> {
     racks.into_values().collect()
 }
 
+/// The other racks than the box's own.
+fn other_racks(map: &Map, box_id: BoxId) -> Vec<BoxSet> {
+    racks(map).into_iter().filter(|rack| !rack.contains(box_id)).collect()
+}
+
+/// The witness-only boxes that are not leaving.
+fn witness_only(map: &Map) -> BoxSet {
+    map.witness_boxes.iter().filter(|it| !it.1.draining).map(|it| *it.0).collect()
+}
+
+fn outlasts(list: BoxSet, lost: BoxSet) -> bool {
+    Witnesses::of(list).can_note(list.minus(lost))
+}
+
 /// Whether some disk could be old unnoticed, or two data boxes or a rack could cost a box its witnesses. A member that is
 /// not `present`, and whose replicas have been rebuilt elsewhere, is no longer counted on.
 pub fn lacks_witnesses(map: &Map, present: BoxSet) -> bool {
     let lost =
         map.members_that(|box_id, _| !present.contains(box_id) && map.replicas_on(box_id).next().is_none());
-    let (members, racks) = (map.members_that(|_, member| !member.draining).minus(lost), racks(map));
-    members.iter().any(|box_id| {
-        let list = choose(map, box_id, |it| !lost.contains(it), |_| false);
+    let members = map.members_that(|_, member| !member.draining).minus(lost);
+    map.members().filter(|it| members.contains(it.0)).any(|(box_id, member)| {
+        let unlisted = lost.minus(member.witnesses.current());
+        let list = choose(map, box_id, |it| !unlisted.contains(it), |it| lost.contains(it));
         // Two of only three boxes leave no key with two replicas.
-        let outlasts_two = list.len() == 5 || members.len() <= 3 || (list & members).len() <= 1;
-        let outlasts = |&rack: &BoxSet| {
-            rack.contains(box_id)
-                || members.minus(rack).len() < 2
-                || Witnesses::of(list).can_note(list.minus(rack))
-        };
-        list.len() < 3 || !outlasts_two || !racks.iter().all(outlasts)
+        let boxes = (list & members).iter().take(members.len().saturating_sub(2).min(2)).collect();
+        let racks = other_racks(map, box_id).into_iter().filter(|&rack| members.minus(rack).len() >= 2);
+        list.len() < 3 || !racks.chain([boxes]).all(|more| outlasts(list, lost | more))
     })
 }
 
@@ -52,39 +71,40 @@ pub fn is_to_change(map: &Map, box_id: BoxId, present: BoxSet) -> bool {
     })
 }
 
-/// The list that a box should have next. Only those that are `present` can be given notes, so any other would join it
-/// as one that is gone.
+/// The list that a box should have next. Only those that are `present` can be given notes, so no other joins it if that
+/// can be helped.
 pub fn revise(map: &Map, box_id: BoxId, present: BoxSet, gone: impl Fn(BoxId) -> bool) -> BoxSet {
     let current = map.member(box_id).map_or(BoxSet::EMPTY, |member| member.witnesses.current());
-    let among = |present: BoxSet| {
-        choose(map, box_id, |_| true, |it| !present.contains(it) && (gone(it) || !current.contains(it)))
-    };
+    let is_useless = |it| !present.contains(it) && (gone(it) || !current.contains(it));
+    let among = |boxes: BoxSet| choose(map, box_id, |it| (boxes | current).contains(it), is_useless);
     // A longer list needs more answers, and its maps would hold up the first moves. So, as with votes, a newcomer must hold
     // something before a list grows by it.
-    let newcomers = map.members_that(|it, member| !map.is_serving(it, BootId(member.boot))).minus(current);
+    let newcomers = map.members_that(|it, member| !map.is_serving(it, BootId(member.boot)));
     let (with_them, without) = (among(present), among(present.minus(newcomers)));
     // While a box that is leaving still has replicas, keys outlast two others. A shorter list might not.
     let holders = map.members_that(|it, member| member.draining && map.replicas_on(it).next().is_some());
-    let can_stay = !(holders & current).is_empty() && !current.minus(present).iter().any(&gone);
+    let can_stay = !(holders & current).is_empty() && !current.iter().any(is_useless);
     if with_them.len() < current.len() && can_stay {
         return current;
     }
-    let only_grows = with_them.len() > current.len() && without.len() >= current.len();
-    // It may never get a replica, so a list that needs it to outlast a rack does not wait.
-    let outlasts =
-        |rack: BoxSet| rack.contains(box_id) || Witnesses::of(without).can_note(without.minus(rack));
-    if (only_grows || current.len() <= 2) && racks(map).into_iter().all(outlasts) {
-        without
-    } else {
-        with_them
+    // Two witnesses expose less than three. So a drain gives the third place to a witness-only box though that is out. It
+    // has no note, so the drain waits for as long as it may soon be back.
+    if with_them.len() < current.len().min(3) {
+        let successors = witness_only(map).minus(present | current).iter();
+        let mut lists = successors.map(|it| (it, among(present.with(it))));
+        if let Some((successor, list)) = lists.find(|it| it.1.len() >= 3) {
+            return if gone(successor) { list } else { current };
+        }
     }
+    let only_grows =
+        with_them.len() > current.len() && without.len() >= current.len() && !without.iter().any(is_useless);
+    // It may never get a replica, so a list that needs it to outlast a rack does not wait.
+    let can_wait = other_racks(map, box_id).into_iter().all(|rack| outlasts(without, rack));
+    if (only_grows || current.len() <= 2) && can_wait { without } else { with_them }
 }
 
-/// The longest list of `eligible` boxes that the loss of no other rack leaves without a majority, or else the one that
-/// comes nearest. It keeps the witnesses that the box has, but for those that are `gone` or leaving.
-///
-/// Two witnesses expose less than three, and nobody's death may cost that. So the last of three places stays with a box
-/// that is gone.
+/// The best list of `eligible` boxes. It keeps the witnesses that the box has, but for those that are leaving, and those
+/// that are `gone` and can be spared.
 pub fn choose(
     map: &Map,
     box_id: BoxId,
@@ -92,44 +112,90 @@ pub fn choose(
     gone: impl Fn(BoxId) -> bool,
 ) -> BoxSet {
     let Some(current) = map.member(box_id).map(|own| own.witnesses.current()) else { return BoxSet::EMPTY };
-    let members = map.members_that(|_, member| !member.draining);
-    let witness_only = map.witness_boxes.iter().filter(|it| !it.1.draining).map(|it| *it.0).collect();
-    let mut candidates =
-        Vec::from_iter((members | witness_only).without(box_id).iter().filter(|&it| eligible(it)));
-    let leaving = current.minus(members | witness_only).iter().filter(|&it| eligible(it) && !gone(it));
-    let leaving = BoxSet::from_iter(leaving) & map.addresses().map(|it| it.0).collect();
-    let gone = BoxSet::from_iter(candidates.iter().copied().filter(|&it| gone(it)));
-    let (near, far): (Vec<_>, Vec<_>) = racks(map).into_iter().partition(|rack| rack.contains(box_id));
-    // A rack may be one machine, which may go back with all its boxes.
-    candidates.sort_by_key(|&it| {
-        let distance = it.0.wrapping_sub(box_id.0);
-        (gone.contains(it), near[0].contains(it), !current.contains(it), members.contains(it), distance)
+    let members = map.members_that(|it, member| !member.draining && eligible(it));
+    let all =
+        BoxSet::from_iter((members | witness_only(map)).without(box_id).iter().filter(|&it| eligible(it)));
+    let gone = BoxSet::from_iter((all | current).iter().filter(|&it| gone(it)));
+    if !outlasts(current, gone) {
+        // A change needs most of the former list.
+        return current;
+    }
+    let racks = other_racks(map, box_id);
+    let outside = racks.iter().fold(BoxSet::EMPTY, |boxes, &rack| boxes | rack);
+    let mut order = Vec::from_iter(all.iter());
+    order.sort_by_key(|&it| {
+        (!outside.contains(it), !current.contains(it), members.contains(it), it.0.wrapping_sub(box_id.0))
     });
-    let living = &candidates[..candidates.len() - gone.len()];
-    let spread = |among: &[BoxId], size: usize| {
-        let fits =
-            |list: BoxSet| list.len() <= size && far.iter().all(|&rack| (list & rack).len() <= size / 2);
-        among.iter().fold(BoxSet::EMPTY, |list, &it| if fits(list.with(it)) { list.with(it) } else { list })
-    };
-    let can_spread = |among: &[BoxId], size: usize| spread(among, size).len() == size;
     // With fewer racks the loss of one costs keys their replicas, so a short list would gain nothing.
-    let has_three_racks = far.iter().filter(|&&rack| !(rack & members).is_empty()).count() >= 2;
-    let may_have_two = has_three_racks && (current.len() <= 2 || !can_spread(&candidates, 3));
-    let awaited = gone.minus(current);
-    let size = match [5, 3].into_iter().find(|&size| can_spread(living, size)) {
-        Some(size) => size,
-        None if may_have_two && can_spread(&candidates, 2) => 2,
-        None if living.len() >= 5 => 5,
-        // A drain does not wait for a member that is out.
-        None => living.len().max(current.len()).min(candidates.len() - (awaited & members).len()).clamp(2, 3),
-    };
-    // One that is leaving has a note, so it waits for a successor that has none.
-    let stand_ins = leaving.iter().take(awaited.len());
-    let rest = living.iter().copied().chain((gone & current).iter()).chain(stand_ins).chain(awaited.iter());
-    rest.fold(spread(living, size), |list, it| if list.len() < size { list.with(it) } else { list })
+    let has_three_racks = racks.iter().filter(|&&rack| !(rack & members).is_empty()).count() >= 2;
+    let candidates = Candidates { order, racks, outside };
+    let shape = candidates.shape(if has_three_racks { &[5, 3, 2] } else { &[5, 3] });
+    let long = candidates.fill(shape, gone);
+    let short = candidates.fill(Shape { len: shape.len.min(3), ..shape }, gone);
+    let is_enough = short.minus(gone).len() == 3;
+    if is_enough && candidates.fatal_losses(short, gone) < candidates.fatal_losses(long, gone) {
+        short
+    } else if outlasts(long, gone) {
+        long
+    } else {
+        // Only a drain leaves so few, and that must end.
+        candidates.fill(Shape { len: 3, is_spread: false, outsiders_min: 0 }, gone)
+    }
+}
+
+/// What the racks allow a list to be, whoever is out.
+#[derive(Clone, Copy)]
+struct Shape {
+    len: usize,
+    /// No other rack than the box's own has more than half of it.
+    is_spread: bool,
+    /// So many are not in the box's own rack.
+    outsiders_min: usize,
+}
+
+/// The boxes that may be one box's witnesses.
+struct Candidates {
+    /// The best first.
+    order: Vec<BoxId>,
+    /// All but the box's own.
+    racks: Vec<BoxSet>,
+    /// The boxes of those racks.
+    outside: BoxSet,
+}
+
+impl Candidates {
+    /// That of the first of `lengths` that can be spread, or else of the longest list.
+    fn shape(&self, lengths: &[usize]) -> Shape {
+        let longest = if self.order.len() >= 5 { 5 } else { self.order.len().min(3) };
+        let mut spread = lengths.iter().map(|&len| Shape { len, is_spread: true, outsiders_min: 0 });
+        let shape = spread.find(|&shape| self.fill(shape, BoxSet::EMPTY).len() == shape.len);
+        let shape = shape.unwrap_or(Shape { len: longest, is_spread: false, outsiders_min: 0 });
+        Shape { outsiders_min: (self.fill(shape, BoxSet::EMPTY) & self.outside).len().min(3), ..shape }
+    }
+
+    /// The list of that shape with the fewest that are `gone`. It is too short if there is none.
+    fn fill(&self, shape: Shape, gone: BoxSet) -> BoxSet {
+        let fits = |list: BoxSet| {
+            list.len() <= shape.len
+                && list.minus(self.outside).len() + shape.outsiders_min <= shape.len
+                && (!shape.is_spread || self.racks.iter().all(|&rack| (list & rack).len() <= shape.len / 2))
+        };
+        let (dead, living): (Vec<_>, Vec<_>) = self.order.iter().partition(|&&it| gone.contains(it));
+        let add = |list: BoxSet, it| if fits(list.with(it)) { list.with(it) } else { list };
+        living.into_iter().chain(dead).fold(BoxSet::EMPTY, add)
+    }
+
+    /// How many boxes and racks there are whose loss would leave too little of a list.
+    fn fatal_losses(&self, list: BoxSet, gone: BoxSet) -> usize {
+        let boxes = self.order.iter().map(|&it| BoxSet::EMPTY.with(it));
+        boxes.chain(self.racks.iter().copied()).filter(|&lost| !outlasts(list, gone | lost)).count()
+    }
 }
 
 /// The id of a new witness-only box. Members take theirs from the other end.
 pub fn free_id(map: &Map) -> Option<BoxId> {
     BoxId::all().filter(|&id| map.addresses().all(|it| it.0 != id)).last()
 }
+
+#[cfg(test)]
+mod tests;

@@ -235,6 +235,16 @@ impl Goal<'_> {
 
     /// The likely reason why nothing moves.
     fn obstacle(self, status: &Status) -> String {
+        let is_emptied = |old| find(status, old).is_none_or(|entry| entry.replicas == 0);
+        let is_awaited = |it: &&WitnessStatus| it.state != BoxState::Up && !it.draining;
+        if self.leaving.is_some_and(|old| members(status).contains(&old) && is_emptied(old))
+            && let Some(WitnessStatus { address, state, .. }) = status.witness_boxes.iter().find(is_awaited)
+        {
+            return format!(
+                "the old box holds only notes, and the witness {address}, which would take them over, is {state}; start \
+                 or drain that one, or see that a mender runs, which gives it up after --rebuild-after"
+            );
+        }
         if self.is_witness {
             return format!(
                 "{} boxes have yet to change their witnesses, which takes a mender, most of the old ones, and the new ones",

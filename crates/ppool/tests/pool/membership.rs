@@ -85,3 +85,26 @@ fn impossible_changes_are_refused() {
     assert_eq!(fs::read(pool.path("pool.toml")).unwrap(), before);
     assert_even(&pool, 3);
 }
+
+#[test]
+fn a_drain_names_the_witness_that_it_waits_for_and_ends_once_that_is_given_up() {
+    let mut pool = Pool::start(&["--keys", "1024"]);
+    let (old, witness, new) = (pool.node("box0").addr, pool.node("witness0").addr, free_address());
+    let restart_mender = |pool: &mut Pool, rebuild_after| {
+        pool.kill("mender0");
+        pool.spawn("mender0", &mut pool.command(&["mender", "--rebuild-after", rebuild_after]));
+    };
+    restart_mender(&mut pool, "1");
+    pool.kill("witness0");
+    pool.spawn_box("new", &new);
+    pool.run(&["add-box", &new]);
+    eventually("the witness has left the lists", || pool.status()["witness_boxes"][0]["witness_of"] == 0);
+    // A new mender does not know for how long it has been out.
+    restart_mender(&mut pool, "3600");
+    eventually("the witness is named", || {
+        let output = pool.command(&["drain-box", &old, "--wait", "1"]).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains(&format!("witness {witness}"))
+    });
+    restart_mender(&mut pool, "1");
+    pool.run(&["drain-box", &old]);
+}

@@ -47,26 +47,102 @@ async fn lose_a_box(pool: &Rc<Pool>) -> Result<Rc<Map>, String> {
     Ok(pool.map().ok_or("there is no map")?.into())
 }
 
+fn six_in_three_racks(recipe: &mut Recipe) {
+    three(recipe);
+    (recipe.boxes, recipe.racks, recipe.mender.rebuild_after) = (6, 3, ms(1000));
+}
+
 #[test]
-fn a_dead_box_leaves_the_lists_until_it_is_back() {
+fn a_dead_box_leaves_the_lists_that_can_spare_it() {
     let adjust = |recipe: &mut Recipe| {
-        three(recipe);
-        (recipe.boxes, recipe.racks, recipe.mender.rebuild_after) = (6, 3, ms(1000));
-        (recipe.geometry.partitions, recipe.geometry.arrays) = (4, 4);
+        six_in_three_racks(recipe);
+        (recipe.geometry.partitions, recipe.geometry.arrays, recipe.more_witness_boxes) = (4, 4, 1);
     };
     play_on_seeds(3, adjust, async |pool, _| {
+        let listing = |map: &Map| map.members_that(|_, member| member.witnesses.all().contains(id(0))).len();
         let map = lose_a_box(pool).await?;
-        let listing = map.members_that(|_, member| member.witnesses.all().contains(id(0)));
         require(
-            listing.is_empty() && lengths(&map, 0) == [3; 5],
+            listing(&map) == 0 && lengths(&map, 0) == [5; 5],
             &format!("the lists are those of {map:?}"),
         )?;
         pool.network.boxes[0].boot(&pool.world);
         let is_back = async || {
-            let found = pool.map().map(|map| lengths(&map, 0));
-            require(found == Some(vec![5; 5]), &format!("the lists have {found:?} witnesses"))
+            let found = pool.map().map(|map| listing(&map));
+            require(found == Some(4), &format!("of the other racks' four boxes, {found:?} list it"))
         };
         pool.eventually(ms(10_000), is_back).await
+    });
+}
+
+/// The other box in the rack of `who`.
+fn neighbour(story: &Story, who: Who) -> Rc<ModelBox> {
+    let rack = |model: &ModelBox| story.pool.rack_of(&model.address);
+    story.each(REST).find(|it| rack(it) == rack(story.the(who))).expect("a rack has two boxes").clone()
+}
+
+/// A list of three would be the lagging box, a box that is out, and one that has gone back too.
+#[test]
+fn a_rack_that_goes_back_after_a_death_is_not_believed() {
+    for cast in casts() {
+        play_on_seeds(1, six_in_three_racks, async move |pool, caller| {
+            let story = Story::new(pool, caller, cast);
+            neighbour(&story, LAGGING).lose_power(&pool.world);
+            story.tell(&[Wait(12_000), Put, Wait(500), KillMender]).await?;
+            story.tell(&[Cut(LAGGING, 3000), Reset(LAGGING), Wait(2000), Shelve(OLD)]).await?;
+            let near = neighbour(&story, OLD);
+            let image = image_of(&near);
+            story.tell(&[Put, Lags, KillServers, GoBack]).await?;
+            roll_back(pool, &near, image);
+            near.boot(&pool.world);
+            story.tell(&[Wait(2000), StartMender, Wait(4000), Read, Up(THIRD), Served]).await
+        });
+    }
+}
+
+/// A rack is given up, and returns as another fails.
+fn exchange_racks(partitions: u32) {
+    let adjust = |recipe: &mut Recipe| {
+        six_in_three_racks(recipe);
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (partitions, 4);
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        let rack = |first| pool.network.boxes.iter().skip(first).step_by(3);
+        story.tell(&[Put]).await?;
+        rack(0).for_each(|it| it.lose_power(&pool.world));
+        story.tell(&[Wait(12_000), Put]).await?;
+        rack(1).for_each(|it| it.lose_power(&pool.world));
+        rack(0).for_each(|it| it.boot(&pool.world));
+        story.tell(&[Served]).await
+    });
+}
+
+#[test]
+fn a_rack_that_was_given_up_stands_in_for_another_when_it_returns() {
+    exchange_racks(4);
+}
+
+/// docs/known-issues.md. Only four boxes can vote here, and the one that is out gives way to make the number odd.
+#[test]
+#[should_panic(expected = "at 0, Served")]
+fn a_rack_that_has_lost_its_vote_stands_in_for_another() {
+    exchange_racks(1);
+}
+
+#[test]
+fn a_box_is_replaced_beside_a_dead_witness() {
+    let adjust = |recipe: &mut Recipe| {
+        three(recipe);
+        (recipe.spares, recipe.racks, recipe.mender.rebuild_after) = (1, 0, ms(1000));
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        story.tell(&[Put, Down(WITNESS)]).await?;
+        ask(pool, Wish::Add { address: story.the(SPARE).address.clone(), rack: String::new() }).await?;
+        story.tell(&[Wait(8000), Drain(OLD), Await(|map| map.members().count() == 3), Served]).await?;
+        // It has the third place in each list, and is of use again once it is back.
+        let has_three = Await(|map| map.members().all(|it| it.1.witnesses.all().len() == 3));
+        story.tell(&[has_three, Up(WITNESS), Wait(5000), Down(THIRD), Restart(LAGGING), Served]).await
     });
 }
 
