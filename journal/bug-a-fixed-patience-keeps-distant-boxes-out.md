@@ -14,4 +14,4 @@ A map waits for a majority for as long as that answers, and for the rest 2 s in 
 
 **Tests.** `a_bare_pool_reopens_though_one_box_is_far_away` and `a_distant_mender_lets_boxes_in`. On real processes the bare pool served after 17 s (one run).
 
-**What is left.** `status`, `recover-map` and `trust-disk` still give a box 2 s for a look of several round trips.
+**What is left.** `recover-map` and `trust-disk` still give a box 2 s for a look of several round trips.

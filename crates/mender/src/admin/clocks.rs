@@ -2,27 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use fabric::Host;
+use fabric::{Host, Link};
 use futures::future::join_all;
 use layout::ClockReading;
 use replica::{CLOCK_BOARDS, ClockConfig, read_clocks};
 
-use super::common::PATIENCE;
+use super::common::look_at;
 
 /// Why the time is in doubt, if some live node says that it is.
 pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<String> {
-    let live_readings = async |address: &&str| {
-        let link = host.connect(address).await.ok()?;
-        let before = read_clocks(&link).await?;
+    let live_readings = async |link: &Link| {
+        let before = read_clocks(link).await?;
         before.iter().flatten().find(|reading| reading.is_vague)?;
         // The dead leave their readings behind.
         host.sleep(ClockConfig::default().beat * 2).await;
-        let after = read_clocks(&link).await?;
+        let after = read_clocks(link).await?;
         let changed = after.into_iter().zip(before).filter(|(new, old)| new != old);
         Some(Vec::from_iter(changed.filter_map(|(new, _)| new)))
     };
-    let boards = serving.iter().take(CLOCK_BOARDS).map(|box_| host.timeout(PATIENCE, live_readings(box_)));
-    let readings = join_all(boards).await.into_iter().flatten().flatten().flatten();
+    let boards = serving.iter().take(CLOCK_BOARDS).map(|address| look_at(host, address, live_readings));
+    let readings = join_all(boards).await.into_iter().flatten().flatten();
     let readings: BTreeMap<_, ClockReading> = readings.map(|reading| (reading.id, reading)).collect();
     let doubting = readings.values().filter(|reading| reading.is_vague).count();
     let walls = readings.values().map(|reading| reading.unix_ms);

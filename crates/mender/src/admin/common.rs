@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use fabric::{Broken, ConnectError, Host, Link, Pass};
-use layout::LabelError;
+use futures::future::join_all;
+use layout::{LabelError, Map, MapVersion};
 use replica::board;
 
 use crate::session::Identity;
@@ -28,6 +29,44 @@ impl From<Setback> for Error {
     fn from(setback: Setback) -> Error {
         Error::Refused(setback.to_string())
     }
+}
+
+/// Connects to a box and has a `look` at it, for as long as it goes on answering.
+pub async fn look_at<T>(
+    host: &(dyn Host + 'static),
+    address: &str,
+    look: impl AsyncFnOnce(&Link) -> Option<T>,
+) -> Option<T> {
+    let link = host.connect(address).await.ok()?;
+    host.unless_silent(&link, PATIENCE, look(&link)).await?
+}
+
+/// The newest map that a box of the pool shows, however far away that is.
+pub async fn find_map(host: &(dyn Host + 'static), addresses: &[String]) -> Result<Map, Error> {
+    let first = match board::discover(host, addresses, PATIENCE).await {
+        Ok(map) => map,
+        Err(error) => newest_above(host, addresses, MapVersion::default()).await.ok_or(error)?,
+    };
+    Ok(newest_map(host, first).await)
+}
+
+/// The box that answered first may be one that the mender cannot reach, or one that has left the pool.
+pub async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
+    let newer = newest_above(host, first.members().map(|(_, it)| &it.address), first.version).await;
+    newer.unwrap_or(first)
+}
+
+async fn newest_above(
+    host: &(dyn Host + 'static),
+    addresses: impl IntoIterator<Item = &String>,
+    known: MapVersion,
+) -> Option<Map> {
+    let newer = async |link: &Link| {
+        let is_newer = board::shown(link).await.ok()?.version > known;
+        if is_newer { board::fetch_map(link).await.ok()? } else { None }
+    };
+    let maps = join_all(addresses.into_iter().map(|address| look_at(host, address, newer))).await;
+    maps.into_iter().flatten().max_by_key(|map| map.version)
 }
 
 pub async fn claim(host: &(dyn Host + 'static), link: &Link) -> Result<Pass, Error> {

@@ -1,12 +1,12 @@
 //! The long jobs that are under way, for `status`.
 
-use fabric::{Flush, Host};
+use fabric::{Flush, Host, Link};
 use layout::{Map, WorkBoard};
 use protocol::Replica;
 use replica::board;
 use serde::Serialize;
 
-use super::common::PATIENCE;
+use super::common::look_at;
 use crate::tally::{Tally, WorkReport};
 use crate::tasks;
 
@@ -94,12 +94,11 @@ async fn read_report(host: &(dyn Host + 'static), map: &Map, serving: &[&str]) -
     #[expect(clippy::disallowed_methods, reason = "it decides only whether a rate is shown")]
     let is_recent = |report: &WorkReport| report.unix_ms.abs_diff(host.unix_ms()) < REPORT_AGE_MS_MAX;
     for address in serving.iter().take(3) {
-        let read = async {
-            let link = host.connect(address).await.ok()?;
+        let read = async |link: &Link| {
             let address = WorkBoard::of(link.greeting(), &map.geometry).report;
-            board::read_sealed(&link, address, WorkBoard::REPORT_BYTES, Flush::No).await.ok()?
+            board::read_sealed(link, address, WorkBoard::REPORT_BYTES, Flush::No).await.ok()?
         };
-        if let Some(report) = host.timeout(PATIENCE, read).await.flatten().filter(is_recent) {
+        if let Some(report) = look_at(host, address, read).await.filter(is_recent) {
             return Some(report);
         }
     }

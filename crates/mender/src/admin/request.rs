@@ -6,14 +6,13 @@ use fabric::{Flush, Host};
 use layout::{Map, Scratch, WitnessBox};
 use replica::board;
 
-use super::common::{Error, PATIENCE, holds_data, visit};
-use super::status::newest_map;
+use super::common::{Error, PATIENCE, find_map, holds_data, newest_map, visit};
 use crate::requests::Request;
 use crate::session::Identity;
 
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
-    let asked = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
+    let asked = find_map(&*host, addresses).await?;
     let is_granted = |map: &Map| request.is_granted(&asked, map);
     let mut map = asked.clone();
     let sealed = layout::seal(&request);

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use fabric::{Flush, Host};
+use fabric::{Flush, Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, Map, Partition, Series};
 use protocol::witness::Check;
 use protocol::{BoxSet, Notch, Verdict};
 
-use super::common::{Error, PATIENCE, visit};
+use super::common::{Error, look_at, visit};
 use crate::lists;
 
 /// Some words of a region. `None` if living servers have every lease slot, so that the box must be taken to be in order.
@@ -16,11 +16,10 @@ type Words = Option<Vec<u64>>;
 
 /// With a flush, as servers read them, so a box whose disk hangs gives none.
 async fn read_words(host: &(dyn Host + 'static), address: &str, start: u64, end: u64) -> Option<Words> {
-    let read = async {
-        let link = host.connect(address).await?;
-        visit(host, &link, async { link.read(start, (end - start) as usize, Flush::Yes).await }).await
+    let read = async |link: &Link| {
+        Some(visit(host, link, async { link.read(start, (end - start) as usize, Flush::Yes).await }).await)
     };
-    match host.timeout(PATIENCE, read).await? {
+    match look_at(host, address, read).await? {
         Ok(bytes) => Some(Some(layout::words(&bytes).collect())),
         Err(Error::Refused(_)) => Some(None),
         Err(_) => None,

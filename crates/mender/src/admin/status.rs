@@ -11,7 +11,7 @@ use protocol::{BoxSet, Replica};
 use replica::{Outlook, board};
 use serde::Serialize;
 
-use super::common::{Error, PATIENCE, visit};
+use super::common::{Error, PATIENCE, find_map, visit};
 use super::jobs::{JobStatus, jobs};
 use super::service::Service;
 use crate::lists;
@@ -112,7 +112,7 @@ impl fmt::Display for BoxState {
 }
 
 pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, Error> {
-    let map = newest_map(&*host, board::discover(&*host, addresses, PATIENCE).await?).await;
+    let map = find_map(&*host, addresses).await?;
     let (mut boxes, mut witness_boxes) = futures::join!(
         join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))),
         join_all(map.witness_boxes.iter().map(|(&box_id, it)| witness_status(&*host, &map, box_id, it))),
@@ -221,27 +221,16 @@ async fn survey<'a>(
     service
 }
 
-/// The box that answered first may be one that the mender cannot reach, or one that has left the pool.
-pub async fn newest_map(host: &(dyn Host + 'static), first: Map) -> Map {
-    let newer = async |(_, member): (BoxId, &Member)| {
-        let link = host.connect(&member.address).await.ok()?;
-        let is_newer = board::shown(&link).await.ok()?.version > first.version;
-        if is_newer { board::fetch_map(&link).await.ok()? } else { None }
-    };
-    let maps = join_all(first.members().map(|member| host.timeout(PATIENCE / 4, newer(member)))).await;
-    maps.into_iter().flatten().flatten().max_by_key(|map| map.version).unwrap_or(first)
-}
-
 async fn witness_status(
     host: &(dyn Host + 'static),
     map: &Map,
     box_id: BoxId,
     it: &WitnessBox,
 ) -> WitnessStatus {
-    let state = match host.timeout(PATIENCE, host.connect(&it.address)).await {
-        Some(Ok(link)) => {
+    let state = match host.connect(&it.address).await {
+        Ok(link) => {
             // The mender gives no notes to a region that it has not named.
-            let found = host.timeout(PATIENCE, visit(host, &link, Identity::read(&link))).await;
+            let found = host.unless_silent(&link, PATIENCE, visit(host, &link, Identity::read(&link))).await;
             let is_named = match found {
                 Some(Ok(found)) => {
                     found.nameplate.is_some_and(|it| (it.pool, it.box_id) == (map.pool(), box_id))
@@ -250,7 +239,7 @@ async fn witness_status(
             };
             if is_named { BoxState::Up } else { BoxState::Blank }
         }
-        Some(Err(ConnectError::Rejected { .. })) => BoxState::Rejected,
+        Err(ConnectError::Rejected { .. }) => BoxState::Rejected,
         _ => BoxState::Unreachable,
     };
     let witness_of = map.members_that(|_, member| member.witnesses.all().contains(box_id)).len() as u32;
@@ -291,12 +280,12 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         };
         Some(Some((plan, holders, table)))
     };
-    let link = match host.timeout(PATIENCE, host.connect(&member.address)).await {
-        Some(Ok(link)) => link,
-        Some(Err(ConnectError::Rejected { .. })) => return BoxStatus { state: BoxState::Rejected, ..status },
+    let link = match host.connect(&member.address).await {
+        Ok(link) => link,
+        Err(ConnectError::Rejected { .. }) => return BoxStatus { state: BoxState::Rejected, ..status },
         _ => return status,
     };
-    match host.timeout(PATIENCE, look(&link)).await.flatten() {
+    match host.unless_silent(&link, PATIENCE, look(&link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
         Some(Some((plan, holders, table))) => {

@@ -196,3 +196,16 @@ fn a_leader_that_cannot_be_elected_gives_way() {
         Ok(())
     });
 }
+
+#[test]
+fn status_waits_for_boxes_that_answer_from_afar() {
+    for far in ["box2", "operator"] {
+        play_on_seeds(2, one_partition, async move |pool, _| {
+            kill_all(pool, Role::Mender);
+            kill_all(pool, Role::Meta);
+            move_away(pool, far, ms(700));
+            let status = mender::admin::status(pool.operator(), &pool.addresses()).await;
+            require(status.as_ref().is_ok_and(|it| it.healthy), &format!("status says {status:?}"))
+        });
+    }
+}
