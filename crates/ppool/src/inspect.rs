@@ -136,6 +136,8 @@ fn status_as_json(
     let mut object = serde_json::to_value(status)?;
     object["buckets_compared"] = comparison.buckets_compared.into();
     object["buckets_behind"] = comparison.known_behind().into();
+    object["buckets_lost"] = comparison.buckets_lost.into();
+    object["healthy"] = (status.healthy && comparison.buckets_lost == 0).into();
     object["no_election"] = deadlock.into();
     object["doubted_disks"] = doubts.into();
     for (index, entry) in status.boxes.iter().enumerate() {
@@ -148,8 +150,13 @@ fn status_as_json(
 
 fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison) -> io::Result<()> {
     let Status { partitions, partitions_down, partitions_at_risk, replicas_active, moves_left, .. } = status;
-    let Comparison { buckets_compared, buckets_behind, is_finished } = comparison;
-    if buckets_behind > 0 {
+    let Comparison { buckets_compared, buckets_behind, buckets_lost, is_finished } = comparison;
+    if buckets_lost > 0 {
+        writeln!(
+            output,
+            "LOST      at least {buckets_lost} buckets are damaged beyond repair; `ppool check` lists them"
+        )?;
+    } else if buckets_behind > 0 {
         writeln!(
             output,
             "BEHIND    in {buckets_behind} of {buckets_compared} buckets that were compared, a box lacks writes until a mender copies them"

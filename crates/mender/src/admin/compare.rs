@@ -1,16 +1,19 @@
 //! Whether the active replicas really have every write. A box that was paused, cut off or full stays active, and gets
 //! what it has missed from the scrub. Nobody keeps a list of that, so the only way to know is to compare.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::Host;
+use fabric::{Flush, Host};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use layout::Bucket;
+use layout::{Bucket, Scratch};
 use protocol::Rank;
-use replica::{Fault, Node, Retry, Step, Timing};
+use replica::{Fault, Lease, Node, Retry, Step, Timing};
 use serde::Serialize;
 
+use super::check::is_lost;
 use super::common::PATIENCE;
 use crate::scrub::{Depth, SLOTS_PER_READ, positions, read_run};
 
@@ -26,6 +29,8 @@ pub struct Comparison {
     pub buckets_compared: u64,
     /// Those of them in which a replica lacks a write that two others have, or has a damaged head.
     pub buckets_behind: u64,
+    /// Of the few buckets whose damage has last been reported, those that are beyond repair. There may be more.
+    pub buckets_lost: u64,
     /// None of the buckets that it set out to compare was left out. Those are the likeliest to be behind.
     pub is_finished: bool,
 }
@@ -42,12 +47,30 @@ pub async fn compare(host: Rc<dyn Host>, addresses: &[String], buckets_max: u64)
     let Ok(node) = replica::connect(host.clone(), addresses, Timing::default(), PATIENCE).await else {
         return Comparison::default();
     };
-    let comparison = compare_on(&node, buckets_max).await;
+    let mut comparison = compare_on(&node, buckets_max).await;
+    for verdict in join_all(reported(&node).await.into_iter().map(|bucket| is_lost(&node, bucket))).await {
+        comparison.buckets_lost += u64::from(verdict == Some(true));
+        comparison.is_finished &= verdict.is_some();
+    }
     host.timeout(PATIENCE, node.leave()).await;
     comparison
 }
 
-/// The same, with a node that is connected already.
+/// The buckets that servers have found damaged, or menders have had to leave so. Their slots may well agree.
+async fn reported(node: &Node) -> BTreeSet<Bucket> {
+    let read = async |lease: Rc<Lease>| {
+        let scratch = Scratch::of(lease.link.greeting());
+        let places = [(scratch.damage, Scratch::DAMAGE_WORDS), (scratch.unrepaired, 1)];
+        let reads = places.map(|(address, words)| lease.link.read(address, words * 8, Flush::No));
+        Some(node.context.host.timeout(PATIENCE, try_join_all(reads)).await?.ok()?.concat())
+    };
+    let reads = join_all(node.era().leases().cloned().map(read));
+    let bytes = Vec::from_iter(reads.await.into_iter().flatten().flatten());
+    let buckets = layout::words(&bytes).filter_map(|word| word.checked_sub(1)).map(Bucket::from_word);
+    buckets.filter(|&bucket| node.map().contains(bucket)).collect()
+}
+
+/// Only compares, with a node that is connected already.
 pub async fn compare_on(node: &Rc<Node>, buckets_max: u64) -> Comparison {
     let host = &node.context.host;
     let mut comparison = Comparison::default();

@@ -23,4 +23,11 @@ fn a_lost_value_that_nobody_reads_is_counted_and_logged() {
     eventually("it is logged", || {
         fs::read_to_string(pool.path("mender0.log")).unwrap().contains("not be repaired")
     });
+    eventually("status says so", || pool.run(&["status"]).starts_with("LOST"));
+    eventually("it says so to scripts", || {
+        let status = pool.status();
+        status["healthy"] == false && status["buckets_lost"] == 1
+    });
+    pool.run(&["salvage", "--all", "--accept-loss"]);
+    eventually("it says so no longer", || pool.run(&["status"]).starts_with("healthy"));
 }
