@@ -108,7 +108,7 @@ pub struct Mender {
 impl Mender {
     pub fn new(host: Rc<dyn Host>, addresses: &[String], catalog: Rc<dyn Catalog>, config: Config) -> Mender {
         let worker = Worker::new(host.clone(), Crew::new(addresses, config.clone()));
-        Mender { host, catalog, config, memory: Memory::new(addresses), worker }
+        Mender { host, catalog, config, memory: Memory::default(), worker }
     }
 
     pub fn report(&self) -> Report {
@@ -132,7 +132,7 @@ impl Mender {
     pub async fn run(&self) {
         // A leader gets the map from its election.
         let find_pool = self.worker.find_pool(|| !self.catalog.leads());
-        let report = admin::report_failures(&*self.host, &*self.catalog, &self.worker.crew.addresses);
+        let report = admin::report_failures(&*self.host, &*self.catalog, || self.worker.addresses());
         let parts = [
             self.campaign().boxed_local(),
             find_pool.boxed_local(),
@@ -201,6 +201,7 @@ impl Mender {
 
     /// Leads for one term.
     async fn lead(&self, latecomers: &Latecomers) -> Result<Infallible, Setback> {
+        self.memory.seeds.replace(self.worker.addresses());
         let council = Council::elect(&self.host, &self.config, &self.memory, latecomers).await?;
         admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
         let map = council.map();

@@ -22,7 +22,8 @@ struct Memo {
 
 #[derive(Default)]
 pub struct Memory {
-    seeds: Vec<String>,
+    /// The boxes that this mender knows without its catalog.
+    pub seeds: RefCell<Vec<String>>,
     memo: RefCell<Memo>,
     /// When each box's current boot was first seen.
     booted: RefCell<BTreeMap<String, (BootId, Time)>>,
@@ -35,19 +36,15 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn new(seeds: &[String]) -> Memory {
-        Memory { seeds: seeds.to_vec(), ..Memory::default() }
-    }
-
     /// Every address at which a box of the pool may be.
     pub fn addresses(&self) -> BTreeSet<String> {
-        self.seeds.iter().chain(&self.memo.borrow().addresses).cloned().collect()
+        self.seeds.borrow().iter().chain(&self.memo.borrow().addresses).cloned().collect()
     }
 
     /// The voters of the last known map, or else the seeds.
     pub fn voters(&self) -> Vec<String> {
         let known = &self.memo.borrow().voters;
-        if known.is_empty() { self.seeds.clone() } else { known.clone() }
+        if known.is_empty() { self.seeds.borrow().clone() } else { known.clone() }
     }
 
     /// The latest map of this pool that is known to have been agreed.

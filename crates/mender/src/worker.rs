@@ -34,7 +34,7 @@ const SHUFFLED_TASKS: usize = 64;
 /// What the workers of one mender have in common. It can be sent to another thread.
 #[derive(Clone)]
 pub struct Crew {
-    pub(crate) addresses: Vec<String>,
+    addresses: Vec<String>,
     config: Config,
     pub(crate) counts: Arc<Counts>,
 }
@@ -87,6 +87,13 @@ impl Worker {
         self.node.borrow().clone()
     }
 
+    /// Those that it was given, and those of its map. All of the former may have been replaced since.
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        let (given, map) = (&self.crew.addresses, self.node().map(|node| node.map()));
+        let members = map.iter().flat_map(|map| map.members()).map(|(_, member)| &member.address);
+        given.iter().chain(members.filter(|address| !given.contains(address))).cloned().collect()
+    }
+
     /// The node that runs this thread's steps, once it has taken an agreed map.
     pub(crate) fn node_with(&self, map: Map) -> Rc<Node> {
         let mut node = self.node.borrow_mut();
@@ -109,7 +116,7 @@ impl Worker {
                 .await;
             let is_lost = self.node.borrow().as_ref().is_none_or(|node| node.era().leases().next().is_none());
             if is_lost && has_to() {
-                match board::discover(&*self.host, &self.crew.addresses, self.config.patience).await {
+                match board::discover(&*self.host, &self.addresses(), self.config.patience).await {
                     Ok(map) => drop(self.node_with(map)),
                     Err(error) => tracing::debug!(%error, "a worker has no map"),
                 }

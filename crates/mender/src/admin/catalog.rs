@@ -17,7 +17,7 @@ const LOOKS_MAX: u32 = 20;
 pub(crate) async fn report_failures(
     host: &(dyn Host + 'static),
     catalog: &dyn Catalog,
-    addresses: &[String],
+    addresses: impl Fn() -> Vec<String>,
 ) {
     loop {
         let word = (catalog.next_failure().await as u64 | host.random() << 8).to_le_bytes();
@@ -25,7 +25,7 @@ pub(crate) async fn report_failures(
             let link = host.connect(address).await.ok()?;
             link.write(Scratch::of(link.greeting()).catalog_failure, &word, Flush::No).await.ok()
         };
-        join_all(addresses.iter().map(|address| host.timeout(REPORT_EVERY, write(address)))).await;
+        join_all(addresses().iter().map(|address| host.timeout(REPORT_EVERY, write(address)))).await;
         host.sleep(REPORT_EVERY).await;
     }
 }

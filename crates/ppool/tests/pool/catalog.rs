@@ -206,3 +206,26 @@ fn the_fullest_log_holds_nothing_that_is_sent_to_etcd() {
     assert!(log.contains("DEBUG"), "the level was not taken");
     assert_eq!(log.lines().find(|line| line.contains("TRACE ureq")), None);
 }
+
+#[test]
+fn a_standby_leads_on_a_new_etcd_though_all_boxes_of_its_file_were_replaced() {
+    if !has_etcd() {
+        return;
+    }
+    let mut pool = Pool::start(&["--keys", "1024"]);
+    // Its etcd starts later, so it stands by, and never hears of the boxes there.
+    let (clients, metrics) = (free_address(), free_address());
+    let url = format!("http://{clients}");
+    start_mender(&mut pool, "standby", &url, &["--metrics", &metrics]);
+    eventually("it has found the pool", || metric(&metrics, "ppool_scrub_passes_total") > Some(0.0));
+    for old in ["box0", "box1", "box2"] {
+        let new = free_address();
+        pool.spawn_box(&format!("new-{old}"), &new);
+        pool.run(&["replace-box", &pool.node(old).addr, &new]);
+        pool.kill(old);
+    }
+    pool.kill("mender0");
+    assert_cause_is_named(&pool, "standby", "catalog");
+    pool.spawn_server("etcd", &mut etcd_command(&pool.path("etcd"), &url), &clients);
+    eventually("it leads", || metric(&metrics, "ppool_mender_leading") == Some(1.0));
+}
