@@ -2,16 +2,18 @@
 //!
 //! A worker takes the next children by a CAS on the partition's [word](SplitWord). That is only a hint: the leader
 //! waits while the word moves, then reads every child's slots, and splits whatever is still unborn.
+//! Under the operator's [cap](crate::cap) the leader splits alone.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Map, PartitionId, SplitWord, Tier, WorkBoard};
+use layout::{Bucket, Map, PartitionId, SLOT_BYTES, SplitWord, Tier, WorkBoard};
 use protocol::Taken;
 use replica::{Error, Lease, Node, Retry, Step};
 
+use crate::cap::is_capped;
 use crate::config::Config;
 use crate::window::steps_in_flight;
 
@@ -21,6 +23,8 @@ const CHILDREN_PER_TAKE_MAX: u32 = 8192;
 const CHILDREN_PER_SURVEY: u32 = 1024;
 /// So many takes, or surveys, are under way at once.
 const LANES: usize = 2;
+/// What a split has copied is known only afterwards. So under the cap a lane runs only a few at once.
+const CAPPED_IN_FLIGHT: usize = 16;
 
 /// One partition's doubling.
 pub struct Brood<'a> {
@@ -63,7 +67,7 @@ impl<'a> Brood<'a> {
 
     /// How many splits each lane runs at once.
     fn in_flight(&self) -> usize {
-        steps_in_flight(self.node) / LANES
+        if is_capped(self.node) { CAPPED_IN_FLIGHT } else { steps_in_flight(self.node) / LANES }
     }
 
     fn children(&self) -> Range<u32> {
@@ -91,14 +95,15 @@ impl<'a> Brood<'a> {
         let mut word = 0;
         let mut count = self.in_flight() as u32;
         loop {
-            let first = Some(self.first_free(word)).filter(|it| self.children().contains(it))?;
+            let first = Some(self.first_free(word))
+                .filter(|it| self.children().contains(it) && !is_capped(self.node))?;
             let next = self.children().end.min(first + count);
             let taken = SplitWord { partition: self.partition, next }.to_word();
             let cas = lease.link.cas(address, word, taken, Flush::No).word();
             let found = self.node.context.host.timeout(self.config.patience, cas).await?.ok()?;
             if found == word {
                 (word, count) = (taken, self.in_flight() as u32);
-                self.split(first..next).await.ok()?;
+                self.split(first..next, &async |_| ()).await.ok()?;
             } else {
                 (word, count) = (found, (count * 2).min(CHILDREN_PER_TAKE_MAX));
             }
@@ -123,21 +128,29 @@ impl<'a> Brood<'a> {
         None
     }
 
-    /// Ends well only if every child is born.
-    pub async fn finish(&self) -> Result<(), Error> {
+    /// Ends well only if every child is born. It waits to `pay` for the bytes of each split.
+    pub async fn finish(&self, pay: &impl AsyncFn(u64)) -> Result<(), Error> {
         let finish_run = async |run: Range<u32>| {
             let first = Bucket { partition: self.partition, index: run.start };
             let survey = async |step: &Step| Ok(maybe_unborn(step, run.len() as u32).await);
-            self.split(Retry::mending(self.node, first, self.config.timeout).run(survey).await?).await
+            self.split(Retry::mending(self.node, first, self.config.timeout).run(survey).await?, pay).await
         };
         let runs = self.node.geometry.runs(self.children(), CHILDREN_PER_SURVEY);
         stream::iter(runs).map(finish_run).buffer_unordered(LANES).try_collect().await
     }
 
-    async fn split(&self, children: impl IntoIterator<Item = u32>) -> Result<(), Error> {
-        let split = |index| {
+    async fn split(
+        &self,
+        children: impl IntoIterator<Item = u32>,
+        pay: &impl AsyncFn(u64),
+    ) -> Result<(), Error> {
+        let split = async |index| {
             let deadline = self.node.context.host.now() + self.config.timeout;
-            Retry::split(self.node, Bucket { partition: self.partition, index }, deadline, Tier::Put)
+            let child = Bucket { partition: self.partition, index };
+            let moved_bytes = Retry::split(self.node, child, deadline, Tier::Put).await?;
+            // The parent is written anew too, and keeps about as much.
+            pay(2 * (moved_bytes + 3 * SLOT_BYTES as u64)).await;
+            Ok(())
         };
         stream::iter(children).map(split).buffer_unordered(self.in_flight()).try_collect().await
     }

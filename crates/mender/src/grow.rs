@@ -14,6 +14,7 @@ use layout::{BoxId, Bucket, LevelLimit, Map, Partition, PartitionId, Scratch};
 use replica::{Fault, Step};
 
 use crate::bear::{self, Brood};
+use crate::cap::{Debt, Work, is_capped};
 use crate::leader::Leader;
 use crate::setback::Setback;
 use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
@@ -29,6 +30,9 @@ const SAMPLED_PARTITIONS: usize = 4;
 const REST_ROUNDS: u32 = 5;
 /// A box that restarts forgets an import's limit. This is the time that the import has to get a lease and say it again.
 const LIMIT_REPEATED_WITHIN: Duration = Duration::from_secs(5);
+
+/// The share of the operator's cap for a doubling that a writer or an import waits for.
+const UNCAPPED: f64 = 1e12;
 
 const NO_ROOM: Setback = Setback::Changed(
     "a box has too little room to split buckets; check that a meta is running, or add a box",
@@ -238,6 +242,17 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let splitting: Vec<_> = broods.iter().map(Brood::partition).collect();
     await_fences(leader, &splitting).await;
 
+    let (debt, is_wanted) = (Debt::default(), Cell::new(false));
+    let share = |map: &Map| if is_wanted.get() { UNCAPPED } else { Work::Doubling.share(map) };
+    let pay = async |bytes| debt.pay(&leader.node, bytes, share).await;
+    let heed_writers = async {
+        loop {
+            if is_capped(&leader.node) {
+                is_wanted.set(level_wanted(leader, &map).await >= level.into());
+            }
+            leader.next_beat().await;
+        }
+    };
     let finish_all = async {
         let mut outcomes = Vec::new();
         // The workers take the partitions in this order too.
@@ -247,11 +262,12 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
             }
         }
         for broods in broods.chunks(PARTITIONS_AT_ONCE) {
-            outcomes.extend(join_all(broods.iter().map(Brood::finish)).await);
+            outcomes.extend(join_all(broods.iter().map(|brood| brood.finish(&pay))).await);
         }
         outcomes
     };
-    let outcomes = widen_meanwhile(leader, map.level(), finish_all).await;
+    let finish_all = widen_meanwhile(leader, map.level(), finish_all);
+    let outcomes = select(pin!(finish_all), pin!(heed_writers)).await.factor_first().0;
     let finished: Vec<_> =
         splitting.iter().zip(&outcomes).filter(|(_, it)| it.is_ok()).map(|(&id, _)| id).collect();
     if finished.is_empty() {

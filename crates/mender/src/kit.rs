@@ -13,6 +13,8 @@ pub struct Kit<'a> {
     pub node: &'a Rc<Node>,
     pub config: &'a Config,
     pub counts: &'a Counts,
+    /// Whether this is the leader's thread.
+    pub leads: &'a dyn Fn() -> bool,
 }
 
 impl Kit<'_> {

@@ -25,7 +25,7 @@
 //! | `patrol`, `scrub` | finds and repairs damage, and raises replicas that lag |
 //! | `patrol`, `reap` | deletes keys that have expired |
 //!
-//! The mender changes a bucket only through the steps of the `replica` crate, as a server does.
+//! They share the operator's `cap`. The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
 mod absence;
 mod activate;
@@ -33,6 +33,7 @@ pub mod admin;
 mod admit;
 mod bear;
 mod canvass;
+mod cap;
 pub mod catalog;
 mod catch_up;
 mod config;
@@ -133,10 +134,11 @@ impl Mender {
         // A leader gets the map from its election.
         let find_pool = self.worker.find_pool(|| !self.catalog.leads());
         let report = admin::report_failures(&*self.host, &*self.catalog, || self.worker.addresses());
+        let leads = || self.catalog.leads();
         let parts = [
             self.campaign().boxed_local(),
             find_pool.boxed_local(),
-            self.worker.work(true).boxed_local(),
+            self.worker.work(true, &leads).boxed_local(),
             report.boxed_local(),
         ];
         FuturesUnordered::from_iter(parts).next().await;
@@ -209,7 +211,12 @@ impl Mender {
         let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
-        let kit = kit::Kit { node: &leader.node, config: &self.config, counts: &self.worker.crew.counts };
+        let kit = kit::Kit {
+            node: &leader.node,
+            config: &self.config,
+            counts: &self.worker.crew.counts,
+            leads: &|| true,
+        };
         let duties = [
             leader.keep_majority().boxed_local(),
             leader.keep_labels().boxed_local(),

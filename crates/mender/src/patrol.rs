@@ -17,6 +17,7 @@ use futures::lock::Mutex;
 use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
 use replica::{Lease, Node, Signal};
 
+use crate::cap::{Debt, is_capped};
 use crate::config::Counts;
 use crate::kit::Kit;
 use crate::scrub::Depth;
@@ -52,6 +53,7 @@ struct Beat<'a> {
     written: Cell<u64>,
     is_walking: Cell<bool>,
     begin: Signal,
+    debt: Debt,
 }
 
 /// Runs for ever. Only the first worker of a mender `counts_passes`.
@@ -68,6 +70,7 @@ pub async fn run(kit: Kit<'_>, counts_passes: bool) {
         written: Cell::default(),
         is_walking: Cell::default(),
         begin: Signal::default(),
+        debt: Debt::default(),
     };
     let beats: Vec<Beat> = PATROLS.into_iter().enumerate().map(beat).collect();
     let watch = async {
@@ -102,10 +105,11 @@ async fn look(Kit { node, config, .. }: Kit<'_>) -> Option<(Vec<u64>, u64)> {
 impl Beat<'_> {
     /// Joins a pass that is under way, or begins one that is due.
     fn consider(&self, word: u64, written: u64) {
-        if self.is_walking.get() {
+        let Kit { node, config, leads, .. } = self.kit;
+        let is_left_to_leader = matches!(self.patrol, Patrol::Scrub(_)) && is_capped(node) && !leads();
+        if self.is_walking.get() || is_left_to_leader {
             return;
         }
-        let Kit { node, config, .. } = self.kit;
         let seen = PatrolWord::from_word(word);
         if seen.next.is_none() {
             let is_quiet = written == self.written.get() && seen.found == Finding::Nothing;
@@ -164,7 +168,7 @@ impl Beat<'_> {
                 let finding = match self.patrol {
                     _ if !self.kit.node.map().contains(first) => Finding::Some,
                     Patrol::Reap => reap::stretch(self.kit, self.janitor, first).await,
-                    Patrol::Scrub(depth) => scrub::stretch(self.kit, first, depth).await,
+                    Patrol::Scrub(depth) => scrub::stretch(self.kit, &self.debt, first, depth).await,
                 };
                 found.update(|found| found.max(finding));
             }

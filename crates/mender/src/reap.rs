@@ -56,7 +56,7 @@ pub fn lanes(node: &Node) -> usize {
 
 /// Reaps the buckets from `first` on, and then waits for as long as that has not paid for.
 pub async fn stretch(
-    kit @ Kit { node, config, counts }: Kit<'_>,
+    kit @ Kit { node, config, counts, .. }: Kit<'_>,
     janitor: &Janitor,
     first: Bucket,
 ) -> Finding {

@@ -3,19 +3,16 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
-use fabric::Time;
-use futures::lock::Mutex;
 use replica::Node;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::cap::{Debt, Work};
 
 /// The window is what this rate would keep in flight for a round trip, within limits.
 const WINDOW_BYTES_PER_US: u64 = 2048;
 const WINDOW_BYTES_MIN: u64 = 1 << 20;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
-/// Time that was left unused may be made up for this long.
-const BURST: Duration = Duration::from_millis(20);
 
 /// How many steps a worker keeps in flight for one job, so that it has work to do while it waits for a round trip.
 pub fn steps_in_flight(node: &Node) -> usize {
@@ -26,10 +23,9 @@ pub struct Window {
     node: Rc<Node>,
     bytes: u64,
     room: Semaphore,
-    /// This worker's part of the cap, from 0 to 1.
+    /// This worker's part of all catching up, from 0 to 1.
     pub share: Cell<f64>,
-    /// The bytes so far are within the cap from this time on.
-    paid_until: Mutex<Time>,
+    debt: Debt,
 }
 
 impl Window {
@@ -38,13 +34,7 @@ impl Window {
         let round_trip_us = node.context.round_trip.get().as_micros() as u64;
         let bytes = (round_trip_us * WINDOW_BYTES_PER_US).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
         let room = Semaphore::new(bytes as usize);
-        Rc::new(Window {
-            node: node.clone(),
-            bytes,
-            room,
-            share: Cell::new(1.0),
-            paid_until: Mutex::default(),
-        })
+        Rc::new(Window { node: node.clone(), bytes, room, share: Cell::new(1.0), debt: Debt::default() })
     }
 
     /// What is larger than the window has it all to itself.
@@ -52,19 +42,8 @@ impl Window {
         self.room.acquire_many(bytes.min(self.bytes) as u32).await.expect("a window is never closed")
     }
 
-    /// Waits until the cap allows for `bytes` more. Callers take turns, so a new cap holds at once.
+    /// Waits until the cap allows for `bytes` more.
     pub async fn pay(&self, bytes: u64) {
-        if self.node.map().mending.bytes_per_s.is_none() {
-            return;
-        }
-        let mut paid_until = self.paid_until.lock().await;
-        let Some(cap) = self.node.map().mending.bytes_per_s else { return };
-        let host = &self.node.context.host;
-        let cost = Duration::from_secs_f64(bytes as f64 / (cap.max(1) as f64 * self.share.get()));
-        *paid_until = host.now().saturating_sub(BURST).max(*paid_until) + cost;
-        // Many short sleeps would cost more than the work, and leave the frames empty.
-        if *paid_until > host.now() + BURST / 2 {
-            host.sleep(paid_until.saturating_sub(host.now())).await;
-        }
+        self.debt.pay(&self.node, bytes, |map| Work::CatchUp.share(map) * self.share.get()).await;
     }
 }

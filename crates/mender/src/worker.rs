@@ -47,7 +47,7 @@ impl Crew {
     /// Makes this thread one more worker, for ever.
     pub async fn work(self, host: Rc<dyn Host>) {
         let worker = Worker::new(host, self);
-        futures::join!(worker.find_pool(|| true), worker.work(false));
+        futures::join!(worker.find_pool(|| true), worker.work(false, &|| false));
     }
 }
 
@@ -125,12 +125,12 @@ impl Worker {
         }
     }
 
-    pub(crate) async fn work(&self, is_first: bool) {
+    pub(crate) async fn work(&self, is_first: bool, leads: &dyn Fn() -> bool) {
         loop {
             let node = self.node.borrow().clone();
             match node {
                 Some(node) => {
-                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts };
+                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts, leads };
                     let jobs = [
                         self.work_with(&node).boxed_local(),
                         patrol::run(kit, is_first).boxed_local(),

@@ -5,7 +5,7 @@ use mender::admin::{self, Request};
 
 use crate::options::{PoolPath, parse_size};
 
-/// A worker pays for a value before it looks at the cap again, so under a lower one it would sleep for minutes.
+/// Under a lower cap a single value could take minutes.
 const BYTES_PER_S_MIN: u64 = 64 << 10;
 
 #[derive(clap::Args)]

@@ -42,9 +42,13 @@ pub struct Load {
 }
 
 impl Load {
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.blob_bytes() as u64).sum()
+    }
+
     /// Whether it is too large for the reserve for deletes, as one value can be on a small box.
     fn outgrows_reserve(&self, step: &Step) -> bool {
-        let bytes: u64 = self.entries.iter().map(|entry| entry.blob_bytes() as u64).sum();
+        let bytes = self.bytes();
         let reserve_bytes =
             |lease: &Lease| Tier::Delete.reserve_bytes(&lease.plan.geometry, lease.plan.segments);
         step.era().leases().any(|lease| 2 * bytes > reserve_bytes(lease))

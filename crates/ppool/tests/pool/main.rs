@@ -25,6 +25,7 @@ mod limits;
 mod membership;
 mod operator;
 mod outages;
+mod pace;
 mod rdma;
 mod recovery;
 mod redis_cli;
