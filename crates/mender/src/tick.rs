@@ -107,7 +107,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session, revisions: 
     leader.publish(change).await.ok()
 }
 
-/// Begins a new series for a box that can never pass, because too many of its witnesses have left or lost their notes. Each replica
+/// Begins a new series for a box that can never pass, because too many of its witnesses have left, died or lost their notes. Each replica
 /// on it must have caught up, or be yet to get all that it holds, so that none is believed on the word of that series.
 async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Session) -> Option<()> {
     let (council, member) = (&leader.council, map.member(box_id)?);
@@ -125,9 +125,17 @@ async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Ses
         .await
         .ok()?;
     let has_heard_all = remaining.iter().all(|witness| reading.notes.contains_key(&witness));
-    (reading.verdict() == Verdict::Unknown && has_heard_all).then_some(())?;
+    let is_awaited = |it| !reading.notes.contains_key(&it) && presence(leader, map, it) != Presence::Gone;
+    (reading.verdict() == Verdict::Unknown && !remaining.iter().any(is_awaited)).then_some(())?;
     let change = |next: &mut Map| {
         let (version, may) = (next.version, !awaits_belief(next));
+        // A witness that is gone might have exposed the disk, so nothing on it may count.
+        for (id, replica, _) in Vec::from_iter(next.replicas_on(box_id).filter(|_| !has_heard_all)) {
+            if replica != Replica::Incoming {
+                return false;
+            }
+            next.partition_mut(id).membership.give_up(replica);
+        }
         next.member_mut(box_id).filter(|it| may && *it == member).map(|it| it.begin_series(version)).is_some()
     };
     leader.publish(change).await.ok()

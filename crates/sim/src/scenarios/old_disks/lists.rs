@@ -226,3 +226,26 @@ fn an_image_from_before_a_new_series_changed_its_list_is_not_believed() {
 fn the_first_witnesses_of_a_new_series_can_join_its_list_again() {
     change_the_list_of_a_new_series(Up(WITNESS));
 }
+
+/// Of the idle box's three witnesses, one has a new file and one is dead.
+#[test]
+fn a_replica_is_rebuilt_on_a_box_that_returns_to_too_few_notes() {
+    let adjust = |recipe: &mut Recipe| {
+        bare(recipe);
+        (recipe.boxes, recipe.racks, recipe.more_witness_boxes) = (4, 0, 1);
+        recipe.mender.rebuild_after = ms(1000);
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        let (story, map) =
+            (Story::new(pool, caller, Replica::POSITIONS), pool.map().ok_or("there is no map")?);
+        let list = map.member(id(idle_box(&map)?)).ok_or("it is no member")?.witnesses.all();
+        let victim = list.iter().next().ok_or("it has no witness")?;
+        story.tell(&[Put, Down(REST), Wait(3000), Empty(WITNESS), Wait(8000)]).await?;
+        pool.network.boxes[victim.index()].lose_power(&pool.world);
+        story.tell(&[Up(REST)]).await?;
+        let is_rebuilt =
+            || pool.map().is_some_and(|map| map.replicas_on(victim).count() == 0 && is_all_active(&map));
+        pool.eventually(ms(10_000), async || require(is_rebuilt(), "the replica is not rebuilt")).await?;
+        story.tell(&[Served]).await
+    });
+}
