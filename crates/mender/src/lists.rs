@@ -103,6 +103,13 @@ pub fn revise(map: &Map, box_id: BoxId, present: BoxSet, gone: impl Fn(BoxId) ->
     if (only_grows || current.len() <= 2) && can_wait { without } else { with_them }
 }
 
+/// The list for a new series that must do with the boxes that are `present`. If all of those are leaving, it has them.
+pub fn begin_among(map: &Map, box_id: BoxId, present: BoxSet) -> BoxSet {
+    let staying = choose(map, box_id, |it| present.contains(it), |_| false);
+    let others = map.addresses().map(|it| it.0).filter(|&it| it != box_id && present.contains(it));
+    if staying.is_empty() { others.take(3).collect() } else { staying }
+}
+
 /// The best list of `eligible` boxes. It keeps the witnesses that the box has, but for those that are leaving, and those
 /// that are `gone` and can be spared.
 pub fn choose(

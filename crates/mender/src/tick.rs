@@ -147,7 +147,7 @@ fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Wi
     let is_coming =
         |it: BoxId| leader.council.session(it).is_some_and(|it| it.standing.get() == Standing::Arrived);
     if witnesses.is_new() && !witnesses.can_note(keepers) && !witnesses.all().iter().any(is_coming) {
-        let in_reach = lists::choose(map, box_id, |it| keepers.contains(it), |_| false);
+        let in_reach = lists::begin_among(map, box_id, keepers);
         return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
     }
     let list = lists::revise(map, box_id, keepers, |it| presence(leader, map, it) == Presence::Gone);

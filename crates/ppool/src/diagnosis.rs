@@ -66,9 +66,7 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
     };
     let lines = troubles.iter().map(|trouble| format!("\n  {trouble}"));
     let mut lines = String::from_iter(lines);
-    if !troubles.is_empty() {
-        lines.extend(admin::doubted_disks(&**host, addresses).await.iter().map(|doubt| format!("\n{doubt}")));
-    }
+    lines.extend(admin::doubted_disks(&**host, addresses).await.iter().map(|doubt| format!("\n{doubt}")));
     let is_untold = !troubles.is_empty() && !summary.contains("no mender can be elected");
     match if is_untold { admin::deadlock(host.clone(), addresses).await } else { None } {
         Some(deadlock) => anyhow!("{summary}{lines}\n{deadlock}"),

@@ -66,8 +66,9 @@ pub fn status(args: StatusArgs) -> Result<()> {
             };
             // The plain form of an error gets its advice from `diagnosis::explain`.
             // While a catalog fails, that explains a closed box, and nothing must be given up for it.
-            let wants_advice =
-                status.as_ref().map_or(args.json, |it| !troubles.is_empty() && it.catalog_failure.is_none());
+            let wants_advice = status.as_ref().map_or(args.json, |it| {
+                (!troubles.is_empty() || it.partitions_down > 0) && it.catalog_failure.is_none()
+            });
             let deadlock = if wants_advice { admin::deadlock(host.clone(), addresses).await } else { None };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };

@@ -156,3 +156,11 @@ fn no_box_that_is_gone_holds_up_a_drain() {
         }
     });
 }
+
+#[test]
+fn a_new_series_has_a_witness_though_only_a_box_that_is_leaving_is_in_reach() {
+    let mut map = bare_map(&[(0, 1), (1, 1), (2, 1), (2, 1)]);
+    let (leaving, new) = (BoxId(2), BoxId(3));
+    map.member_mut(leaving).expect("it is a member").draining = true;
+    assert_eq!(begin_among(&map, new, BoxSet::from_iter([leaving, new])), BoxSet::EMPTY.with(leaving));
+}

@@ -244,3 +244,29 @@ fn a_restarted_box_of_a_bare_pool_waits_for_the_third_or_an_operator() {
     assert_serves(&pool, 0);
     assert_the_third_box_brings_the_round_back(&mut pool);
 }
+
+#[test]
+fn status_names_the_disks_that_keys_wait_for_though_all_boxes_are_up() {
+    let mut pool = Pool::start(&["--box-size", "16M", "--keys", "1024"]);
+    let follow_the_advice = |pool: &Pool| {
+        eventually("the advice opens the pool", || {
+            let status = pool.status();
+            let is_named =
+                |it: &String| status["doubted_disks"].to_string().contains(&format!("trust-disk {it}"));
+            if let Some(address) = BOXES.map(|name| pool.node(name).addr).into_iter().find(is_named) {
+                pool.command(&["trust-disk", &address, "--accept-loss"]).output().unwrap();
+            }
+            status["partitions_down"] == 0
+        })
+    };
+    pool.redis().write(0..KEYS, 0, BYTES);
+    pool.run(&["drain-box", &pool.node("witness0").addr]);
+    kill(&pool, &BOXES);
+    revive(&mut pool, &["box0", "box1"]);
+    follow_the_advice(&pool);
+    assert_serves(&pool, 0);
+    kill(&pool, &["mender0", "box0", "box1"]);
+    revive(&mut pool, &["box0", "box1", "box2", "mender0"]);
+    follow_the_advice(&pool);
+    assert_serves(&pool, 1);
+}
