@@ -52,10 +52,11 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
         // Most waits are over sooner.
         awaited.retain(|_, _| began > unhindered_at + (step_limit * 2).max(leader.config.wait_for_third / 3));
         let probe = async |(box_id, id)| reads_late(leader, box_id, id).await.then_some(box_id);
-        let late_readers = join_all(awaited.into_iter().map(probe)).await.into_iter().flatten().collect();
-        let late = leader.council.paces.late_among(map.members_that(|_, _| true), step_limit) | late_readers;
+        let late_readers = join_all(awaited.into_iter().map(probe)).await.into_iter().flatten();
+        let late_writers = leader.council.paces.late_among(map.members_that(|_, _| true), step_limit);
+        let late = late_readers.map(|it| (it, began)).chain(late_writers);
         let late: BTreeMap<_, _> =
-            late.iter().map(|it| (it, late_before.get(&it).copied().unwrap_or(began))).collect();
+            late.map(|(it, since)| (it, late_before.get(&it).copied().unwrap_or(since))).collect();
         // One late answer says little, however short the wait is set.
         let again = late.iter().filter(|(box_id, _)| late_before.contains_key(*box_id));
         leader.slow_since.replace(again.map(|(&box_id, &since)| (box_id, since)).collect());

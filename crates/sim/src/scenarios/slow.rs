@@ -89,6 +89,20 @@ fn all_boxes_restart_and_one_syncs_slowly() {
     [ms(80), ms(120)].into_iter().for_each(|delay| restart_beside_slow_third(3, delay, needs_sync));
 }
 
+/// docs/known-issues.md. Each map waits for the slow box, also after the wait for it has ended.
+#[test]
+#[should_panic(expected = "keys were closed for")]
+fn slow_syncs_keep_keys_closed_no_longer_than_the_wait_for_the_third_box() {
+    play_on(brisk, async |pool, caller| {
+        put_all(pool, &caller).await?;
+        let (_slowness, began) = (slow_down_third(pool, ms(80), needs_sync), pool.world.now());
+        restart(pool, &pool.network.boxes);
+        first_two_serve(pool, &caller, ms(5000)).await?;
+        let (took, config) = (pool.world.now() - began, &pool.recipe.mender);
+        require(took <= config.wait_for_third + config.patience, &format!("keys were closed for {took:?}"))
+    });
+}
+
 /// The other two cannot pass without its notes.
 #[test]
 fn a_bare_pool_reopens_though_one_box_is_far_away() {
