@@ -154,7 +154,7 @@ async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
     try_join_all(members().map(format)).await?;
     try_join_all(all().map(give_notches)).await?;
     try_join_all(members().map(name)).await?;
-    // Labels come last, so that an init that is cut short can nearly always be run again.
+    // Labels come last, so that an init that is cut short can be run again, or else finished.
     try_join_all(members().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
     try_join_all(all().filter(|it| map.member(it.0).is_none()).map(name)).await?;
     try_join_all(members().map(|(_, session)| session.stage(map))).await?;

@@ -1,6 +1,7 @@
 //! What scripts and service managers rely on.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use testkit::{Pool, Reply, eventually, is_running, refuses, scratch};
 
@@ -21,6 +22,31 @@ fn init_can_be_run_at_every_start() {
     pool.run(&["put", "seat", "held"]);
     assert_eq!(pool.run(&["init", "--unless-formatted"]), "the pool is formatted already\n");
     assert_eq!(pool.run(&["get", "seat"]), "held");
+}
+
+#[test]
+fn init_finishes_one_that_was_killed_amid_its_labels() {
+    for again in [&["init", "--unless-formatted"][..], &["init"]] {
+        let mut pool = three_empty_boxes();
+        pool.run(&["init"]);
+        let addresses = fabric::PoolFile::load(pool.path("pool.toml").as_ref()).unwrap().addresses();
+        // The first box has its label, the second only the word that comes before, and the third neither.
+        let labels = 4096..4096 + 2 * layout::Label::place(64 << 20).room_bytes;
+        for (index, address) in addresses.iter().enumerate() {
+            let name = format!("box{index}");
+            pool.kill(&name);
+            let file = fs::File::options().write(true).open(pool.path(&format!("{name}.region"))).unwrap();
+            for unwritten in [labels.clone(), 0..8].into_iter().take(index) {
+                file.write_all_at(&vec![0; unwritten.clone().count()], 4096 + unwritten.start).unwrap();
+            }
+            pool.spawn_box(&name, address);
+        }
+        assert!(pool.run(again).starts_with("formatted 3 boxes"));
+        pool.spawn("mender", &mut pool.command(&["mender"]));
+        pool.wait_until_healthy();
+        pool.run(&["put", "seat", "held"]);
+        pool.assert_sound();
+    }
 }
 
 #[test]
