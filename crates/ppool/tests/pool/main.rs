@@ -9,6 +9,7 @@ use testkit as common;
 mod alerts;
 mod backup;
 mod bad_input;
+mod bad_sectors;
 mod bench;
 mod catalog;
 mod clocks;
