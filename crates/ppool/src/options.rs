@@ -10,6 +10,7 @@ pub use bench::parse_size;
 use client::Server;
 use fabric::{Host, PoolFile, tcp};
 use indicatif::{ProgressBar, ProgressStyle};
+use replica::board::Tenant;
 
 use crate::diagnosis;
 
@@ -55,8 +56,9 @@ pub async fn as_server<T>(
     addresses: &[String],
     work: impl AsyncFnOnce(Server) -> Result<T>,
 ) -> Result<T> {
-    let server =
-        Server::connect(host, addresses, client::Config::default()).await.context("cannot join the pool")?;
+    let server = Server::connect_as(Tenant::Staff, host, addresses, client::Config::default())
+        .await
+        .context("cannot join the pool")?;
     let outcome = work(server.clone()).await;
     server.close().await;
     outcome

@@ -172,11 +172,35 @@ pub async fn replace(host: &dyn Host, link: &Link, old: Pass) -> Result<Option<P
     Ok((found == old.key).then_some(pass).inspect(|&pass| link.present(pass)))
 }
 
-/// Claims a free slot for a server, if there is one.
+/// Who wants a lease.
+#[derive(Clone, Copy, Debug)]
+pub enum Tenant {
+    /// A gateway's thread, or a program with the library.
+    Application,
+    /// A mender's worker, or an operator's command.
+    Staff,
+}
+
+impl Tenant {
+    /// The last slots of a large table are kept for the staff, so that a pool with too many servers can still be looked after.
+    pub fn slots(self, link: &Link) -> std::ops::Range<u32> {
+        let all = link.greeting().lease_slots;
+        match self {
+            Tenant::Application => SERVER_SLOTS_START..all - all / 1024 * 64,
+            Tenant::Staff => SERVER_SLOTS_START..all,
+        }
+    }
+}
+
+/// Claims a free slot for the staff, if there is one.
 pub async fn claim(host: &dyn Host, link: &Link) -> Result<Option<Pass>, Broken> {
+    claim_as(Tenant::Staff, host, link).await
+}
+
+pub(crate) async fn claim_as(tenant: Tenant, host: &dyn Host, link: &Link) -> Result<Option<Pass>, Broken> {
     let pick = |count: usize| (host.random() % count as u64) as usize;
     // Guessing first spares a thousand reconnecting servers from each reading the whole table.
-    let mut free: Vec<u32> = (SERVER_SLOTS_START..link.greeting().lease_slots).collect();
+    let mut free: Vec<u32> = tenant.slots(link).collect();
     for attempt in 0..8 {
         if attempt == 3 {
             let table = holders(link).await?;

@@ -37,6 +37,17 @@ pub async fn connect(
     timing: Timing,
     limit: Duration,
 ) -> Result<Rc<Node>, ConnectError> {
+    connect_as(board::Tenant::Staff, host, addresses, timing, limit).await
+}
+
+/// The same for any `tenant`.
+pub async fn connect_as(
+    tenant: board::Tenant,
+    host: Rc<dyn Host>,
+    addresses: &[String],
+    timing: Timing,
+    limit: Duration,
+) -> Result<Rc<Node>, ConnectError> {
     /// Closes the node if the caller stops waiting for it.
     struct Unclaimed(Option<Rc<Node>>);
     impl Drop for Unclaimed {
@@ -46,11 +57,16 @@ pub async fn connect(
     }
     let map = board::discover(&*host, addresses, limit).await?;
     let node = start(host.clone(), timing, map);
+    node.tenant.set(tenant);
     let mut unclaimed = Unclaimed(Some(node.clone()));
     // A write that began now would skip the boxes that are merely slower to connect to.
     let began = host.now();
-    while node.awaits_first_leases(began) && host.now() < began + limit {
+    while (node.awaits_first_leases(began) || node.crowded_out_by().is_some()) && host.now() < began + limit {
         host.sleep(node.context.timing.tick).await;
+    }
+    if let Some(address) = node.crowded_out_by() {
+        node.leave().await;
+        return Err(ConnectError::Unreachable { address, reason: keeper::NO_SLOT.into() });
     }
     unclaimed.0 = None;
     node.seeds.replace(addresses.to_vec());
@@ -64,6 +80,17 @@ impl Node {
         let (context, untried) = (&self.context, count(Reach::Untried));
         let patience = (context.timing.hang_up_after / 4).max(context.round_trip.get() * LEASE_ROUND_TRIPS);
         untried > 0 && (untried >= count(Reach::Reached) || context.host.now() < began + patience)
+    }
+
+    /// One of two boxes of some partition, neither of which has a slot for this node.
+    fn crowded_out_by(&self) -> Option<String> {
+        let (map, full) = (self.map(), self.without_slot.borrow());
+        full.first()?;
+        map.partitions.iter().find_map(|partition| {
+            let addresses =
+                partition.replicas().filter_map(|(_, site)| Some(&map.member(site.box_id)?.address));
+            addresses.filter(|&address| full.contains(address)).nth(1).cloned()
+        })
     }
 
     /// Gives back the leases and the space held under them, which otherwise takes a sweep, and closes.

@@ -21,6 +21,7 @@ mod gateway;
 mod growth;
 mod health;
 mod init;
+mod leases;
 mod library;
 mod limits;
 mod membership;
