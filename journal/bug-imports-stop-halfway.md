@@ -44,7 +44,9 @@ Other writers that nearly fill a bucket still get their doubling. So does a mend
 **Cost.** Such a doubling comes up to five seconds later, and not while a box keeps restarting faster than that. One that a full bucket asks for does not wait.
 At first it did not come at all if the pool went quiet meanwhile, as the last check of the promises showed (`an_index_that_is_crowded_just_after_a_restart…`).
 
-**A limit.** The word still does not last. An import that dies with the boxes, or reaches none of them for those five seconds, may lose its room, and then needs another box or a new pool. So it may if the mender is replaced just after it has let them in.
+**That was not enough** for an import that died with the boxes. So the word has moved to a free place in the region's first sector, and is flushed, and the five seconds are gone.
+The mender goes by the latest word that is under a day old, and an import that succeeds says a limit that holds nothing back. So a box that was out cannot bring an old limit back. Earlier releases left zeros there, and ignore it.
+It costs a flush on each box twice a second during an import. Test: `an_import_that_dies_with_all_boxes_keeps_its_room`.
 A word that lasts would change what a box keeps. Test, expected to fail: `an_import_that_dies_with_all_boxes_keeps_its_room`.
 
 **Not chosen.** Remembering the word in the mender: it reads it only once the index is crowded, which may be after the restart.

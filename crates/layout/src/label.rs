@@ -3,6 +3,7 @@
 //! ```text
 //! 0       "ppool" 5 | format version 1 | its check 1 | zero 1
 //! 8       the notch
+//! 504     an import's limit on the index
 //! 512     the nameplate, twice
 //! 2048    notes of other boxes' notches
 //! 4096    the label, twice

@@ -6,7 +6,6 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::time::Duration;
 
 use fabric::Flush;
 use futures::future::{Either, join_all, select, try_join_all};
@@ -27,8 +26,6 @@ const SAMPLED_SLOTS: u32 = 128;
 const SAMPLED_PARTITIONS: usize = 4;
 /// The rest after a look that finds nothing to do, or after a setback.
 const REST_ROUNDS: u32 = 5;
-/// A box that restarts forgets an import's limit. This is the time that the import has to get a lease and say it again.
-const LIMIT_REPEATED_WITHIN: Duration = Duration::from_secs(5);
 
 const NO_ROOM: Setback = Setback::Changed(
     "a box has too little room to split buckets; check that a meta is running, or add a box",
@@ -129,17 +126,12 @@ async fn level_wanted(leader: &Leader<'_>, map: &Map) -> u64 {
 /// Whether an import may need the room that the next level would take. The boxes look half empty until it has ended.
 async fn is_room_promised(leader: &Leader<'_>, map: &Map) -> Result<bool, Setback> {
     let Some(grace) = leader.config.import_grace else { return Ok(false) };
-    let asked_at = leader.host().now();
-    let words = read_words(leader, map, |scratch| scratch.level_limit).await;
-    if leader.memory.let_in_at.get().is_some_and(|at| asked_at < at + LIMIT_REPEATED_WITHIN) {
-        // After a setback the mender looks again, also in a pool that has gone quiet.
-        return Err(Setback::Changed("a box has just come back, and an import may yet ask for the room"));
-    }
+    let limits =
+        read_words(leader, map, |_| LevelLimit::ADDRESS).await.into_iter().filter_map(LevelLimit::from_word);
     let now_ms = leader.node.context.clock.now().unix_ms();
-    let holds = |limit: LevelLimit| {
-        limit.level <= map.level() && u128::from(now_ms.abs_diff(limit.said_at_ms)) < grace.as_millis()
-    };
-    Ok(words.into_iter().filter_map(LevelLimit::from_word).any(holds))
+    let recent = limits.filter(|limit| u128::from(now_ms.abs_diff(limit.said_at_ms)) < grace.as_millis());
+    // A box that was out has missed the later ones.
+    Ok(recent.max_by_key(|it| (it.said_at_ms, it.level)).is_some_and(|limit| limit.level <= map.level()))
 }
 
 /// Whether so many buckets hold a key that calls often read a neighbour's record too. The keys of one tag count as

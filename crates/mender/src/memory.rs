@@ -1,6 +1,6 @@
 //! What a mender remembers from one term to the next. Nothing is lost without it but time.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -29,8 +29,6 @@ pub struct Memory {
     absent: RefCell<BTreeMap<String, Absence>>,
     /// The boxes on which heirs have been seen that the map has yet to follow.
     pub with_heirs: RefCell<BTreeSet<String>>,
-    /// When a box that had restarted was last let in.
-    pub let_in_at: Cell<Option<Time>>,
     pub report: RefCell<Report>,
 }
 

@@ -11,7 +11,7 @@ use fabric::Flush;
 use futures::future::join_all;
 use futures::{TryStreamExt, stream};
 use indicatif::HumanBytes;
-use layout::{Geometry, LEVEL_MAX, LevelLimit, Map, Scratch};
+use layout::{Geometry, LEVEL_MAX, LevelLimit, Map};
 use mender::admin;
 use replica::Lease;
 
@@ -60,11 +60,10 @@ pub async fn keeping_room<T>(server: &Server, level: u8, import: impl Future<Out
         if level <= node.map().level() {
             server.ask_for_index_only_when_refused();
         }
-        let limit = LevelLimit { level, said_at_ms: node.context.clock.now().unix_ms() };
-        write_limit(server, limit.to_word()).await;
+        write_limit(server, level).await;
     };
     say_limit().await;
-    // Again and again, for a box that restarts forgets it.
+    // Again and again, for a box may have been out, and an old limit lapses.
     let keep_saying = async {
         loop {
             tokio::time::sleep(SAY_EVERY).await;
@@ -79,13 +78,12 @@ pub async fn keeping_room<T>(server: &Server, level: u8, import: impl Future<Out
 }
 
 pub async fn lift_limit(server: &Server) {
-    write_limit(server, 0).await;
+    write_limit(server, u8::MAX).await;
 }
 
-async fn write_limit(server: &Server, word: u64) {
-    let write = |lease: &Rc<Lease>| {
-        lease.link.write(Scratch::of(lease.link.greeting()).level_limit, &word.to_le_bytes(), Flush::No)
-    };
+async fn write_limit(server: &Server, level: u8) {
+    let word = LevelLimit { level, said_at_ms: server.latest_ms() }.to_word();
+    let write = |lease: &Rc<Lease>| lease.link.write(LevelLimit::ADDRESS, &word.to_le_bytes(), Flush::Yes);
     let writes = Vec::from_iter(server.node().era().leases().map(write));
     tokio::time::timeout(SAY_EVERY, join_all(writes)).await.ok();
 }

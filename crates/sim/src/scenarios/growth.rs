@@ -488,7 +488,6 @@ fn the_index_does_not_double_before_an_import_can_repeat_its_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the index has doubled into the import's room")]
 fn an_import_that_dies_with_all_boxes_keeps_its_room() {
     restart_under_an_import(false);
 }
@@ -507,13 +506,12 @@ fn an_index_that_is_crowded_just_after_a_restart_doubles_without_another_write()
     });
 }
 
-/// A restart wipes an import's limit.
 fn restart_under_an_import(does_survive: bool) {
     play_on(one_partition, async move |pool, caller| {
         let (world, boxes) = (&pool.world, &pool.network.boxes);
         let say = |word: u64| {
             for model in boxes {
-                model.store(layout::Scratch::of(model.greeting()).level_limit, &word.to_le_bytes());
+                model.overwrite(layout::LevelLimit::ADDRESS, &word.to_le_bytes());
             }
         };
         let said_at_ms = crate::machine::Clock::TRUE.unix_ms(world.now());
