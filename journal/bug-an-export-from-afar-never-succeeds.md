@@ -12,4 +12,15 @@
 
 **Tried first.** Every cut got 250 ms. `an_export_that_dies_in_any_phase…` rightly failed, with a call of 316 ms.
 
-**What is left.** From beyond about 0.12 s a cut may need several attempts, and from beyond 0.25 s it fails beside steady writes. To wait longer would hold up grace.
+## From farther still
+
+From beyond 0.25 s the closing still outlasted every write's patience, and to wait longer would hold up grace.
+
+**Fix.** The writes waited only for the export to learn that all boxes were closing, and to say so. A write now reads that from all boxes itself, and then takes the cut as made. So the cut is the instant at which the last box that counts got the closing.
+The write's map must name each such box. So a cut is called distant only if all boxes show the export's map, which grace then brings to every node.
+
+**Cost.** For about one round trip of the export, each write reads a word from every box.
+
+**Test.** `an_export_from_the_other_side_of_the_earth…`, at 0.3 s.
+
+**What is left.** While a box is out or slow, writes wait as before.

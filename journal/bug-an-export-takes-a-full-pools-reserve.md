@@ -11,3 +11,6 @@
 **Test.** `an_export_leaves_a_full_pool_its_reserve_for_deletes`.
 
 **Cost.** The export of a full pool fails once what has been kept for it fills the reserve for repairs.
+
+**Why that stays.** A key that changes before the export has read it has two values, and a full pool has room for one. So either the write is refused, or it waits for the export, or the export fails. Only the last breaks no promise.
+Keeping nothing for partitions that have been read would about halve the need, and was not built. Expected to fail: `a_full_pool_is_exported_beside_puts_that_shrink_its_values`. Beside puts that are refused, a full pool is exported (`…_beside_puts_that_it_refuses`).

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
+use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
 use layout::{Bucket, CutId, Entry, Role, TransactionId, at_cut};
 use protocol::transaction::{Decision, Effect, Verdict};
@@ -63,13 +64,15 @@ pub enum ExportError {
     Stopped,
 }
 
-/// Hands every key to `take` once, until that returns false. `timeout` is for each read.
+/// Hands every key to `take` once, until that returns false or `stop` ends. `timeout` is for each read.
 pub async fn run(
     shared: &Rc<Shared>,
     depth: usize,
     timeout: Duration,
     mut take: impl FnMut(Bytes, Item) -> bool,
+    stop: impl Future<Output = ()>,
 ) -> Result<(), ExportError> {
+    let mut stop = pin!(stop.map(|()| ExportError::Stopped));
     let (mut cuts, mut shunned) = (0, protocol::BoxSet::EMPTY);
     loop {
         cuts += 1;
@@ -81,7 +84,8 @@ pub async fn run(
             Reader { shared, timeout, cut: notices.cut }.read_all(depth.max(1), &mut take).await?;
             notices.confirm().await
         };
-        let outcome = match select(pin!(export), pin!(notices.keep_alive())).await {
+        let failure = async { select(pin!(notices.keep_alive()), &mut stop).await.factor_first().0 };
+        let outcome = match select(pin!(export), pin!(failure)).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((error, _)) => Err(error),
         };

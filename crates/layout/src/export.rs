@@ -37,7 +37,7 @@ pub struct CutId(u64);
 pub struct CutKind {
     /// Some box gets no notice, and so no grace.
     pub is_partial: bool,
-    /// Its export is far from the boxes, so its closing takes long.
+    /// Its export is far from the boxes, so its closing takes long. And every box that gets the notice shows the export's map, or a later one.
     pub is_distant: bool,
 }
 

@@ -6,7 +6,7 @@
 //! For that the export has a **notice** on each box, which goes through three [`Phase`]s:
 //!
 //! 1. **Announced.** Grace follows. After it, every step that can reach the box knows of the notice.
-//! 2. **Closing.** The cut is the instant at which enough boxes have confirmed that.
+//! 2. **Closing.** The cut is the instant at which the last of the boxes that count has got that.
 //! 3. **Made.** The export begins to read.
 //!
 //! A box **counts** if it had finished its grace before the closing began, had confirmed the closing before the cut, and
@@ -18,7 +18,7 @@
 //! **Every write after the cut knows of it,** for it needs a quorum. If it knows that the cut is made, it keeps. If not,
 //! it reads the notice on a quorum, and goes by [`side`].
 //!
-//! **A write that keeps takes effect after the cut,** for some box had shown it that the cut was made.
+//! **A write that keeps takes effect after the cut,** for some box had shown it that the cut was made, or [all boxes](is_closed_by) the closing.
 //!
 //! **Any other takes effect before the cut.** A box that counts had not yet shown it the closing. Its swap may come much
 //! later, so it first guards its bucket, as a write does that depends on the time. Whoever reads that bucket after the
@@ -71,6 +71,12 @@ pub fn side(shown: impl IntoIterator<Item = Phase>) -> Option<Side> {
         Some(Phase::Closing) => None,
         Some(Phase::Made) => Some(Side::After),
     }
+}
+
+/// Whether the cut has passed, though no box may say so yet. `shown` has an item for every box of the pool, by a map that is no
+/// older than the export's. Those include all boxes that count and are still in some quorum.
+pub fn is_closed_by(shown: impl IntoIterator<Item = Option<Phase>>) -> bool {
+    shown.into_iter().all(|phase| phase >= Some(Phase::Closing))
 }
 
 impl Heard {

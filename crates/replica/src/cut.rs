@@ -6,15 +6,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Broken, Flush, Link, Ticket, Time};
+use fabric::{Flush, Link, Ticket};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use layout::{Blob, Bucket, CutId, Entry, Notice, Scratch, Tier, to_keep};
-use protocol::cut::{Phase, Side, side};
+use protocol::cut::{Phase, Side, is_closed_by, side};
 use protocol::{Heard, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
-use crate::board;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::Era;
@@ -25,30 +25,8 @@ pub const HOLD_MIN: Duration = Duration::from_millis(50);
 /// And at least this many round trips.
 const HOLD_ROUND_TRIPS: u32 = 3;
 
-fn address(link: &Link) -> u64 {
+pub(crate) fn address(link: &Link) -> u64 {
     Scratch::of(link.greeting()).notice
-}
-
-/// Removes a notice whose beat stands still, so that writes keep nothing for an export that has died.
-pub(crate) fn watch(lease: &Rc<Lease>, now: Time) {
-    let (last, due_at) = lease.notice.checked.get();
-    if lease.notice.shown.get().cut().is_none() || now < due_at {
-        return;
-    }
-    lease.notice.checked.set((last, Time::MAX));
-    let (context, lease) = (&lease.context, lease.clone());
-    let check = async move {
-        let (link, context) = (&lease.link, &lease.context);
-        let notice = Notice(link.read(address(link), 8, Flush::No).word().await?);
-        if notice == last || notice.cut().is_none() {
-            link.cas(address(link), notice.0, Notice::NONE.0, Flush::No).await?;
-            board::raise_epoch(link).await?;
-        }
-        lease.notice.checked.set((notice, context.host.now() + context.timing.export_patience));
-        Ok::<_, Broken>(())
-    };
-    // A failure has ended the lease.
-    context.host.spawn(Box::pin(async move { _ = check.await }));
 }
 
 /// Whether one of the bucket's boxes shows a notice.
@@ -184,6 +162,8 @@ async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
         let shown = answers.iter().filter_map(of_cut);
         if let Some(side) = side(shown.clone().map(|(.., phase)| phase)) {
             return Ok(side);
+        } else if cut.kind().is_distant && is_closed_everywhere(step, cut).await {
+            return Ok(Side::After);
         } else if context.host.now() < until {
             context.host.sleep(context.timing.tick).await;
             continue;
@@ -199,6 +179,22 @@ async fn ask_for_side(step: &Step, cut: CutId) -> Result<Side, Fault> {
             context.host.spawn(Box::pin(remove_if_closing(route.lease.clone(), cut)));
         }
     }
+}
+
+/// It spares a write the round trip in which a distant export learns the same, and says so.
+async fn is_closed_everywhere(step: &Step, cut: CutId) -> bool {
+    let leases = step.map().members().map(|(box_id, _)| step.era().lease(box_id).filter(|it| it.is_prompt()));
+    let Some(leases) = leases.collect::<Option<Vec<_>>>() else { return false };
+    let phase = async |lease: &Rc<Lease>| {
+        let word = lease.link.read(address(&lease.link), 8, Flush::No).word().await.ok()?;
+        Notice(word).cut().filter(|&(shown, _)| shown == cut).map(|(_, phase)| phase)
+    };
+    let context = step.context();
+    context
+        .host
+        .timeout(context.suspect_after(), join_all(leases.into_iter().map(phase)))
+        .await
+        .is_some_and(is_closed_by)
 }
 
 async fn remove_if_closing(lease: Rc<Lease>, cut: CutId) {

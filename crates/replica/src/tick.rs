@@ -177,6 +177,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
             lease.standing.forget_pass();
             lease.ended.raise();
         }
+        crate::notice_watch::look_if_due(node, lease, now);
         tend(lease, now, poll_every);
         round_trips.push(lease.slow_round_trip());
         lags.push(lease.lag(now));
@@ -237,7 +238,6 @@ async fn fetch(node: &Node, map: impl Future<Output = Result<Option<Map>, Broken
 
 fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
     lease.tell_of_swaps(now);
-    crate::cut::watch(lease, now);
     lease.count_traffic();
     lease.nudge_if_due(now);
     lease.release_if_idle(now);

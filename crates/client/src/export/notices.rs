@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use fabric::{Flush, Link};
 use futures::future::{join_all, select};
-use layout::{BoxId, CutId, CutKind, Map, Notice, Partition, Scratch, Tier};
+use layout::{BoxId, CutId, CutKind, Map, Notice, Partition, Scratch};
 use protocol::BoxSet;
 use protocol::cut::{Hosts, Phase};
 use replica::cut::HOLD_MIN;
-use replica::{Lease, Outlook, Signal, board};
+use replica::{Lease, Signal, board};
 
 use super::ExportError;
 use crate::error::Error;
@@ -20,8 +20,6 @@ use crate::shared::Shared;
 
 /// A notice beats this often in the time after which nodes take its export for dead.
 const BEATS: u32 = 32;
-/// An export gives way when a box has less than this part of the room that it had at first.
-const ROOM_DIVISOR: u64 = 8;
 
 /// A box on which the cut was announced.
 struct Post {
@@ -34,7 +32,6 @@ struct Post {
     was_late: Cell<bool>,
     /// The last round that had been asked for when a successful beat began.
     round: Cell<u64>,
-    first_room_bytes: Cell<Option<u64>>,
 }
 
 impl Post {
@@ -131,7 +128,10 @@ impl<'a> Notices<'a> {
         }
         await_leases(shared, timeout).await;
         let (map, addressees) = (shared.node.map(), in_reach(shared).minus(shunned));
-        let is_distant = shared.context().round_trip.get() > HOLD_MIN / 4;
+        let shows_map =
+            async |link: &Link| board::shown(link).await.ok().filter(|it| it.version >= map.version);
+        let is_distant = shared.context().round_trip.get() > HOLD_MIN / 4
+            && on_each(shared, addressees, shows_map).await.len() == addressees.len();
         let kind = CutKind { is_partial: leaves_out_a_box(&map, addressees), is_distant };
         let cut = CutId::new(shared.host().random(), kind);
         let notice = Notice::announcing(cut);
@@ -143,7 +143,6 @@ impl<'a> Notices<'a> {
             in_doubt: Cell::default(),
             was_late: Cell::default(),
             round: Cell::default(),
-            first_room_bytes: Cell::default(),
         };
         let notices = Notices {
             shared,
@@ -169,7 +168,9 @@ impl<'a> Notices<'a> {
     /// It needs [`Notices::keep_alive`] to run beside it, as does [`Notices::confirm`].
     pub async fn make_cut(&self) -> Result<(), ExportError> {
         let (host, timing) = (self.shared.host(), &self.shared.context().timing);
-        let patience = (timing.step_limit * 2).min(timing.hang_up_after / 2);
+        // Its own node has to acknowledge the epoch too.
+        let for_distance = self.shared.context().round_trip.get() * 4;
+        let patience = (timing.step_limit * 2).min(timing.hang_up_after / 2).max(for_distance);
         let grace = async |post: &Post| {
             let lease = self.lease(post)?;
             host.timeout(patience * 2, board::grace(host, &lease.link, patience)).await?.ok()
@@ -284,7 +285,6 @@ impl<'a> Notices<'a> {
         self.shared.node.note_busy();
         let (lease, last) = (self.lease(post)?, post.notice.get()?);
         let (link, next) = (&lease.link, last.next(phase));
-        let outlook = link.read(Outlook::ADDRESS, 8, Flush::No);
         let Ok(found) = link.cas(address(link), last.0, next.0, Flush::No).word().await.map(Notice) else {
             post.in_doubt.update(|earlier| earlier.or(Some(next)));
             return None;
@@ -302,18 +302,7 @@ impl<'a> Notices<'a> {
             // It only spares the writes their guards.
             board::raise_epoch(link).await.ok();
         }
-        self.note_room(post, &lease, Outlook::from_word(outlook.word().await.ok()?));
         Some(())
-    }
-
-    fn note_room(&self, post: &Post, lease: &Lease, outlook: Outlook) {
-        // Until its first sweep a meta knows nothing.
-        if outlook.unused_bytes > 0 {
-            let room_bytes = outlook.room_bytes(&lease.plan, Tier::Put);
-            post.first_room_bytes.update(|first| first.or(Some(room_bytes)));
-            let is_short = post.first_room_bytes.get().is_some_and(|first| room_bytes < first / ROOM_DIVISOR);
-            self.is_short_of_room.update(|was| was || is_short);
-        }
     }
 
     /// What this fails to remove, other nodes do.

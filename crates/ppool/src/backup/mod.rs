@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use client::internal::{ExportError, expiry_at_ms};
 use client::{Item, Server, Update, ValueKind};
-use futures::{TryStreamExt, stream};
+use futures::future::select_all;
+use futures::{FutureExt, TryStreamExt, stream};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::file::Entry;
 use self::file::Writer;
@@ -57,6 +59,7 @@ pub fn export(args: Args) -> Result<()> {
     let bar = progress(None, "keys");
     let (partial, count) = args.pool.with_server(async |server| {
         let server = server.with_timeout(CALL_TIME_MAX);
+        let mut signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -70,7 +73,8 @@ pub fn export(args: Args) -> Result<()> {
                 bar.inc(1);
                 written.is_ok()
             };
-            let outcome = server.export(args.depth.into(), write).await;
+            let stop = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).map(drop);
+            let outcome = server.export_until(args.depth.into(), write, stop).await;
             written?;
             let count = writer.finish()?;
             match outcome {

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crc_fast::{CrcAlgorithm, Digest};
+use rustix::process::{Pid, Signal, kill_process};
 use testkit::{Wire, installed};
 
 use crate::common::*;
@@ -395,4 +396,34 @@ fn an_import_that_needs_all_the_room_asks_for_no_larger_index() {
     write_export(&file, crowd.chain(ballast(&pool, 100 << 10)));
     pool.run(&["import", &file, "--depth", "1"]);
     assert_eq!(pool.status()["buckets"], buckets);
+}
+
+#[test]
+fn an_export_that_is_interrupted_takes_its_notices_back() {
+    let mut pool = Pool::start(&["--keys", "100000"]);
+    pool.redis().write(0..3000, 0, 100);
+    let notices = |pool: &Pool| {
+        pool.nodes()
+            .iter()
+            .filter(|node| node.name.starts_with("box"))
+            .filter(|node| {
+                let file = fabric::PoolFile::load(pool.path("pool.toml").as_ref()).unwrap();
+                fabric::tcp::block_on(async {
+                    let link = fabric::tcp::host(&file).unwrap().connect(&node.addr).await.unwrap();
+                    let word =
+                        link.read(layout::Scratch::of(link.greeting()).notice, 8, fabric::Flush::No).word();
+                    layout::Notice(word.await.unwrap()).cut().is_some()
+                })
+            })
+            .count()
+    };
+    // They would take it for dead.
+    ["gateway0", "mender0"].into_iter().for_each(|name| pool.kill(name));
+    for signal in [Signal::INT, Signal::TERM] {
+        pool.spawn("export", &mut pool.command(&["export", &pool.path("backup"), "--depth", "1"]));
+        eventually("it has posted its notices", || notices(&pool) == 3);
+        kill_process(Pid::from_raw(pool.pid("export") as i32).unwrap(), signal).unwrap();
+        eventually("it has ended", || !testkit::is_running(pool.pid("export")));
+        assert_eq!(notices(&pool), 0);
+    }
 }

@@ -35,11 +35,14 @@ fn upgrade(pool: &Pool) -> Command {
     command
 }
 
-fn mark(pool: &Pool) -> String {
+fn old(pool: &Pool) -> former::Pool {
     let open =
         |file: String| Region::open(file.as_ref(), Header::of(file.as_ref()).unwrap().unwrap()).unwrap();
-    let old = former::Pool::open(OLD.map(|name| open(pool.path(name))).into(), Trust::Refuse).unwrap();
-    format!("ppool-upgrade-{:016x}", old.id())
+    former::Pool::open(OLD.map(|name| open(pool.path(name))).into(), Trust::Refuse).unwrap()
+}
+
+fn mark(pool: &Pool) -> String {
+    format!("ppool-upgrade-{:016x}", old(pool).id())
 }
 
 #[test]
@@ -151,10 +154,18 @@ fn wake_the_first(pool: &Pool) {
 fn a_run_that_is_overtaken_amid_its_copies_brings_no_deleted_key_back() {
     let mut pool = formatted();
     let mut wire = start_servers(&mut pool);
-    overtake_before(&mut pool, "h4321");
-    wire.expect("DEL h4321 => :1");
+    // At the last key no further copy begins, whose look at the mark could end the run in time by chance.
+    let (old, mut last) = (old(&pool), String::new());
+    let note = |key: former::Key| {
+        last = String::from_utf8(key.name).unwrap();
+        true
+    };
+    old.walk(old.partitions() - 1, note).unwrap();
+    drop(old);
+    overtake_before(&mut pool, &last);
+    expect_all(&mut wire, &String::from_iter((0..8000).map(|n| format!("DEL h{n} => :1\n"))));
     wake_the_first(&pool);
-    wire.expect("EXISTS h4321 => :0");
+    wire.expect("KEYS * => *0");
 }
 
 /// If it did, and were killed then, the next run would empty the pool.

@@ -27,6 +27,32 @@ fn an_export_from_afar_succeeds_beside_near_writes() {
     });
 }
 
+/// Its closing lasts longer than any write waits.
+#[test]
+fn an_export_from_the_other_side_of_the_earth_is_of_one_instant_and_fails_no_call() {
+    let adjust = |recipe: &mut Recipe| {
+        few_buckets(recipe);
+        (recipe.client.timing.hang_up_after, recipe.client.timing.export_patience) = (ms(3000), ms(5000));
+        (recipe.client.timing.step_limit, recipe.client.timing.space_patience) = (ms(500), ms(1200));
+        (recipe.meta.idle_sweep_every, recipe.meta.grace_patience) = (ms(500), ms(1000));
+        recipe.mender.timing = recipe.client.timing.clone();
+    };
+    play_on_seeds(3, adjust, async |pool, _| {
+        let (node, far) = another_server(pool).await?;
+        move_away(pool, &node.process.name, ms(300));
+        pool.world.sleep(ms(4000)).await;
+        let (traffic, began, mut contents) = (Rc::new(Traffic::default()), pool.world.now(), Contents::new());
+        traffic.start_writer(pool).await?;
+        traffic.start_payer(pool).await?;
+        let take = |key: bytes::Bytes, item: client::Item| {
+            contents.insert(String::from_utf8_lossy(&key).into(), number(&item.value)).is_none()
+        };
+        far.server.with_timeout(ms(10_000)).export(8, take).await.map_err(|error| error.to_string())?;
+        traffic.judge(&contents, began, pool.world.now())?;
+        require(traffic.failures.get() == 0, "a call has failed")
+    });
+}
+
 /// The export sleeps, so it is the writes that must end it.
 #[test]
 fn an_export_leaves_a_full_pool_its_reserve_for_deletes() {
@@ -96,5 +122,64 @@ fn an_export_holds_no_write_that_lands_late_on_a_box_without_grace() {
         read().await?;
         let held = export.succeeds(pool, &Traffic::default()).await?[last];
         require(Some(held) <= seen, &format!("an export holds {held}, and a later call has seen {seen:?}"))
+    });
+}
+
+/// Nobody takes it for dead before the pool would be full of old values.
+#[test]
+fn an_export_that_is_killed_costs_no_put_its_room() {
+    let adjust = |recipe: &mut Recipe| {
+        few_buckets(recipe);
+        (recipe.geometry.buckets_per_partition, recipe.client.timing.space_patience) = (64, ms(1200));
+        (recipe.client.timing.export_patience, recipe.mender.timing.export_patience) =
+            (ms(60_000), ms(60_000));
+    };
+    play_on(adjust, async |pool, caller| {
+        let put_all = async || {
+            for place in 0..130 {
+                said(caller.server.put(format!("key{place}"), "0".repeat(2000)).await)?;
+                pool.world.sleep(ms(10)).await;
+            }
+            Ok::<_, String>(())
+        };
+        put_all().await?;
+        pool.kill(&Export::asleep(pool, ms(60_000)).await?.node);
+        put_all().await?;
+        nothing_stays(pool, &caller).await
+    });
+}
+
+#[test]
+fn a_full_pool_is_exported_beside_puts_that_it_refuses() {
+    export_a_full_pool(async |caller, place| {
+        _ = caller.server.put(format!("new{place}"), "0".repeat(1000)).await;
+    });
+}
+
+/// Each leaves an old value that has no place but the reserve for deletes.
+#[test]
+#[should_panic(expected = "the pool is running out of room")]
+fn a_full_pool_is_exported_beside_puts_that_shrink_its_values() {
+    export_a_full_pool(async |caller, place| {
+        _ = caller.server.put(format!("key{place}"), "0".repeat(900)).await;
+    });
+}
+
+fn export_a_full_pool(write: impl AsyncFn(&Caller, usize) + Copy + 'static) {
+    let adjust = |recipe: &mut Recipe| {
+        few_buckets(recipe);
+        (recipe.geometry.buckets_per_partition, recipe.client.timing.export_patience) = (64, ms(10_000));
+        (recipe.client.timing.space_patience, recipe.mender.timing.export_patience) = (ms(1200), ms(10_000));
+    };
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        let mut count = 0;
+        while caller.server.put(format!("key{count}"), "0".repeat(1000)).await.is_ok() {
+            count += 1;
+        }
+        let export = Export::asleep(pool, ms(5000)).await?;
+        for place in (0..60).take_while(|_| export.ending.borrow().is_none()) {
+            write(&caller, place).await;
+        }
+        require(export.succeeds(pool, &Traffic::default()).await?.len() == count, "the export lacks keys")
     });
 }
