@@ -32,3 +32,42 @@ fn check_counts_each_key_once_at_every_step_of_a_split() {
         });
     }
 }
+
+/// The check is paused at its first read of slots, while no child is born. The doubling goes on meanwhile.
+#[test]
+fn check_counts_the_keys_that_move_between_its_two_reads() {
+    const COUNT: Key = 6;
+    play_on_seeds(4, one_partition_of_many_keys, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        for key in 0..COUNT {
+            done(put(pool, &caller, 2 * key).await)?;
+        }
+        let start_mender =
+            || start_dogged_mender(pool, |it| (it.levels_max, it.occupied_share_max) = (1, 0.0));
+        start_mender();
+        upon(pool, |pool, access, _| {
+            let shows_split = |model: &Rc<ModelBox>| {
+                pool.map_on(model).is_some_and(|map| map.partitions[0].growth.is_splitting())
+            };
+            let is_shown = raises_epoch(access)
+                && is_from(access, Role::Mender)
+                && pool.network.boxes.iter().all(shows_split);
+            is_shown.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        })
+        .await?;
+        [Role::Mender, Role::Meta].into_iter().for_each(|role| kill_all(pool, role));
+        let checker = crate::machine::Process::new("operator", crate::machine::Clock::TRUE);
+        let (report, reported) = futures::channel::oneshot::channel();
+        let (host, addresses, paused) = (pool.network.host(&checker), pool.addresses(), checker.clone());
+        let check = async move { drop(report.send(mender::admin::check(host, &addresses).await)) };
+        pool.world.spawn(&checker, Box::pin(check));
+        upon(pool, move |pool, access, place| {
+            let reads_slots = Rc::ptr_eq(access.sender, &paused) && matches!(place, Place::Head { .. });
+            reads_slots.then(|| paused.pause_until(pool.world.now() + ms(3000))).is_some()
+        })
+        .await?;
+        start_mender();
+        let keys = reported.await.expect("the check ends").map_err(|error| error.to_string())?.keys;
+        require(keys == COUNT, &format!("it counts {keys} keys"))
+    });
+}
