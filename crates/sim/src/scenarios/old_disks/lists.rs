@@ -249,3 +249,13 @@ fn a_replica_is_rebuilt_on_a_box_that_returns_to_too_few_notes() {
         story.tell(&[Served]).await
     });
 }
+
+stories! {
+    /// The box that is out still lists it, and cannot pass without it once another has lost its notes.
+    a_witness_that_is_drained_stays_for_an_absent_box_though_it_restarts(|recipe| {
+        three(recipe);
+        recipe.spares = 1;
+    }):
+        Put, Down(THIRD), AddWitness(SPARE), Wait(2000), Drain(WITNESS), Wait(6000),
+        Down(WITNESS), Wait(2000), Up(WITNESS), Wait(2000), Empty(LAGGING), Up(THIRD), Served, Recovers;
+}
