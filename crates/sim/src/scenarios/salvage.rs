@@ -240,3 +240,21 @@ fn versions_go_on_rising_after_the_loss_of_a_busy_bucket() {
         )
     });
 }
+
+#[test]
+fn a_salvage_waits_for_a_lease_that_comes_late() {
+    play_on_seeds(3, one_partition, async |pool, caller| {
+        let (bucket, ..) = lone_key(pool, &caller).await;
+        pool.network.boxes[..2].iter().for_each(|model| wipe_slot(pool, model, bucket));
+        kill_all(pool, Role::Meta);
+        start_dogged_mender(pool, |config| config.patience = ms(2000));
+        pool.world.sleep(ms(2000)).await;
+        pool.network.boxes[2].process().pause_until(pool.world.now() + ms(1400));
+        let mut lost = 0;
+        let outcome =
+            mender::admin::salvage(pool.operator(), &pool.addresses(), &[bucket], |_| lost += 1).await;
+        outcome.map_err(|error| error.to_string())?;
+        require(lost == 1, "the bucket is not lost, so this shows nothing")?;
+        values(pool, &caller, PAIR).await.map(drop)
+    });
+}
