@@ -397,6 +397,14 @@ impl Map {
             && self.replicas_on(box_id).any(is_active)
     }
 
+    /// Whether a box has a restarted replica, which would be believed if its disk passed.
+    pub fn awaits_belief(&self, box_id: BoxId) -> bool {
+        self.replicas_on(box_id).any(|(id, replica, _)| {
+            let membership = &self.partition(id).membership;
+            replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
+        })
+    }
+
     pub fn to_ballot(&self) -> Ballot {
         Ballot { term: self.term, version: self.version.0 }
     }

@@ -112,12 +112,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session, revisions: 
 async fn start_over(leader: &Leader<'_>, map: &Map, box_id: BoxId, session: &Session) -> Option<()> {
     let (council, member) = (&leader.council, map.member(box_id)?);
     let remaining = member.witnesses.all() & map.addresses().map(|it| it.0).collect();
-    let awaits_belief = |map: &Map| {
-        map.replicas_on(box_id).any(|(id, replica, _)| {
-            let membership = &map.partition(id).membership;
-            replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
-        })
-    };
+    let awaits_belief = |map: &Map| map.awaits_belief(box_id);
     (!session.has_passed(map, box_id) && !awaits_belief(map)).then_some(())?;
     let sessions = council.sessions_among(remaining);
     let patience = Patience { for_enough: council.patience, for_the_rest: council.patience };

@@ -121,6 +121,13 @@ impl Witnesses {
         !self.is_new() && self.can_note(in_reach)
     }
 
+    /// Whether an active replica lets their box [pass](Check::begin) by fewer notes than could expose it, as in a list of two.
+    /// Until it has passed, such a box must get all of its replicas back at once, or one that has caught up would vouch for
+    /// those that have not.
+    pub fn favour_serving(self) -> bool {
+        !self.is_new() && [self.current, self.former].into_iter().any(|list| list.len().is_multiple_of(2))
+    }
+
     /// Whether `boxes` have one of every set that [can note](Witnesses::can_note).
     fn can_expose(self, boxes: BoxSet) -> bool {
         [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 > list.len())

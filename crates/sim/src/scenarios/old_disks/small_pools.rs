@@ -111,3 +111,43 @@ fn a_pool_with_the_witnesses_that_status_asks_for_outlasts_two_boxes_amid_a_move
 fn a_newcomer_that_dies_before_it_holds_anything_costs_a_bare_pool_nothing() {
     lose_two_boxes_amid_a_move(0);
 }
+
+/// Four boxes in three racks have lists of two. The old disk catches up in the partitions that do not need the third box,
+/// which alone has the note that would expose it.
+#[test]
+fn an_old_disk_that_has_caught_up_in_one_partition_is_not_believed_in_another() {
+    let adjust = |recipe: &mut Recipe| {
+        bare(recipe);
+        (recipe.boxes, recipe.racks) = (4, 3);
+        (recipe.geometry.partitions, recipe.geometry.arrays) = (4, 4);
+    };
+    play_on_seeds(3, adjust, async |pool, caller| {
+        let (world, map) = (&pool.world, pool.map().ok_or("there is no map")?);
+        let [old, lagging, third] = [1, 2, 3].map(|index| &pool.network.boxes[index]);
+        let list = map.member(id(1)).map(|it| it.witnesses.all());
+        require(list == Some([id(2), id(3)].into_iter().collect()), "the box has other witnesses")?;
+        let name = name_in(&map, map.replicas_on(id(3)).next().ok_or("the third box has no replica")?.0);
+        let write = async |value: &'static str| {
+            caller.server.put(name.clone(), value).await.map_err(|it| it.to_string())
+        };
+        write("old").await?;
+        world.sleep(ms(500)).await;
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(3000));
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+        world.sleep(ms(2000)).await;
+        let image = image_of(old);
+        write("new").await?;
+        kill_all(pool, Role::Server);
+        third.lose_power(world);
+        roll_back(pool, old, image);
+        old.boot(world);
+        world.sleep(ms(8000)).await;
+        let reader = new_server(pool).await?;
+        let is_new = async || reader.server.get(&name).await.map(|it| it.is_some_and(|it| it.value == "new"));
+        require(is_new().await != Ok(false), "an acknowledged write is lost")?;
+        third.boot(world);
+        world.sleep(ms(3000)).await;
+        all_active(pool).await?;
+        require(is_new().await == Ok(true), "the write does not come back with the third box")
+    });
+}
