@@ -32,6 +32,14 @@ impl HashSlot {
         HashSlot(CRC.checksum(tag) % HashSlot::COUNT as u16)
     }
 
+    /// The two bytes that put a tag in this slot if they follow `start`.
+    pub fn steer(self, start: &[u8]) -> [u8; 2] {
+        // The checksum adds them to its register, and shifts that sixteen times. This shifts it back.
+        let shift_back =
+            |crc: u16, _| if crc & 1 == 1 { (crc ^ CRC_16_XMODEM.poly) >> 1 | 1 << 15 } else { crc >> 1 };
+        ((0..16).fold(self.0, shift_back) ^ CRC.checksum(start)).to_be_bytes()
+    }
+
     #[inline]
     pub fn index(self) -> usize {
         self.0.into()

@@ -43,7 +43,7 @@ pub struct Summary {
     /// The record has something that the next state must carry on, such as a view history. So nobody writes from
     /// the summary alone. It is also set for a state that is both blind and guarded: see [`Summary::may_rest_on_time`].
     pub read_record: bool,
-    /// The subject has the first version of this state's step, and no deadline.
+    /// The subject has the first version of this state's step and no deadline, and is no collection.
     pub plain: bool,
     /// See [`State::unborn`](crate::State::unborn). That is rare, so only the record says it.
     pub unborn: bool,

@@ -202,7 +202,7 @@ impl<'a> Placement<'a> {
 
         let external =
             entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
-        let expires = entries.iter().any(|entry| entry.expires_at_ms.is_some() || entry.role != Role::Value);
+        let expires = entries.iter().any(Entry::may_lapse);
         let whole_bytes =
             if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
         let scattered = match inline.is_some() || has_hole(whole_bytes) {
