@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, Role, State, Tier, room_for};
+use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, State, Tier, room_for};
 use protocol::Replica;
 use smallvec::SmallVec;
 
