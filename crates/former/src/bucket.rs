@@ -9,7 +9,7 @@ use crate::places::{Bucket, SLOT_BYTES};
 use crate::record::{Entry, Held, Rank, Reader, State};
 
 /// The place of the replica that is moving in, after the three positions.
-const INCOMING: usize = 3;
+pub const INCOMING: usize = 3;
 
 /// The slots of a run of buckets, on each replica that can be read.
 pub struct Slots {
@@ -25,19 +25,19 @@ pub struct Contents {
     pub entries: Vec<(Entry, Vec<u8>)>,
 }
 
-type Answers<'a> = [Option<(Reader<'a>, Held)>; 4];
+pub type Answers<'a> = [Option<(Reader<'a>, Held)>; 4];
 
 /// 0 for the primary of a state's view, and then the followers in the order in which they got their copies.
-fn turn(bucket: Bucket, rank: Rank, position: usize) -> u64 {
+pub fn turn(bucket: Bucket, rank: Rank, position: usize) -> u64 {
     (position as u64 + 3 - (u64::from(bucket.index) + rank.view) % 3) % 3
 }
 
 /// What a follower holds is committed.
-fn is_follower(bucket: Bucket, rank: Rank, position: usize) -> bool {
+pub fn is_follower(bucket: Bucket, rank: Rank, position: usize) -> bool {
     position != INCOMING && turn(bucket, rank, position) > 0
 }
 
-fn sound<'a>(answers: &'a Answers) -> impl Iterator<Item = (usize, Reader<'a>, &'a State)> {
+pub fn sound<'a>(answers: &'a Answers) -> impl Iterator<Item = (usize, Reader<'a>, &'a State)> {
     answers.iter().enumerate().filter_map(|(position, answer)| match answer {
         Some((reader, Held::Sound(state))) => Some((position, *reader, state)),
         _ => None,
@@ -62,11 +62,12 @@ impl Pool {
         let partition = &self.map.partitions[bucket.partition as usize];
         let replicas = self.replicas(partition);
         let offset = (bucket.index - slots.first) as usize * SLOT_BYTES as usize;
-        let answers: Answers = std::array::from_fn(|position| {
+        let mut answers: Answers = std::array::from_fn(|position| {
             let reader =
                 Reader { geometry: &self.map.geometry, region: replicas[position].as_ref()?.region, bucket };
             Some((reader, reader.held(&slots.bytes[position].as_ref()?[offset..])))
         });
+        self.take_out_forgetful_primary(bucket, &mut answers);
         let rank_of = |position: usize| match &answers[position].as_ref()?.1 {
             Held::Sound(state) => Some(state.rank),
             Held::Damaged(rank) => *rank,
@@ -95,6 +96,7 @@ impl Pool {
             if committed().any(|rank| rank < state.rank && rank.seq >= state.rank.seq && !is_void(rank)) {
                 return Err(contradiction("the latest state leaves out a committed one"));
             }
+            self.rule_out_rivals(bucket, state, &answers).map_err(contradiction)?;
             if let Some(entries) = with_blobs(reader, state, &answers) {
                 return Ok(Contents { rank: state.rank, is_unborn: state.is_unborn, entries });
             }

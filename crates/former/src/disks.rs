@@ -1,21 +1,19 @@
 //! Which map is the latest, and how far each disk can be believed.
 //!
-//! A disk is **out** if it is missing, empty, or shown to be old by the stamps on the others. One that is in may still be an image
-//! from after its last stamp. Three replicas outweigh that. Two do only if there is no [`Doubt`] about either.
+//! A disk is **out** if it is missing, empty, or shown to be old by the others. One that is in may still be old. Three replicas
+//! outweigh that. Two do only if there is no [`Doubt`] about either.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
-use crate::bits::{bits, checksum_words, majority};
+use crate::disk::{Disk, Disks};
 use crate::error::Error;
-use crate::map::{Aside, Doubt, Label, Map, Member, Partition, Stamp, StampTable, notch_note_address};
+use crate::map::{Doubt, Label, Map, Member, Partition};
 use crate::places::Plan;
 use crate::region::Region;
+use crate::{stamps, witnesses};
 
-/// Boxes that went down together have stamps that are at most this many rounds apart.
-const ROUNDS_APART_MAX: u64 = 4;
-const NOTCH_ADDRESS: u64 = 8;
+const UNCHECKED: &str = "has too few of its witnesses' files here";
 
 /// What to do where only two replicas are left, and one may be old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,19 +26,10 @@ pub enum Trust {
 /// A stopped pool.
 pub struct Pool {
     pub(crate) map: Map,
-    /// For each member, its disk or why that is out.
-    disks: BTreeMap<u8, Result<Disk, &'static str>>,
+    disks: Disks,
     trust: Trust,
     /// They stay locked.
     regions: Vec<Region>,
-}
-
-struct Disk {
-    /// Its place in [`Pool::regions`].
-    region: usize,
-    plan: Plan,
-    doubt: Option<Doubt>,
-    has_label: bool,
 }
 
 /// One replica of a partition, on a disk that is in.
@@ -48,35 +37,6 @@ pub(crate) struct Replica<'a> {
     pub region: &'a Region,
     pub plan: &'a Plan,
     pub array: u32,
-}
-
-/// What a region says of itself.
-struct Claim {
-    has_label: bool,
-    box_id: u8,
-    stamps: Option<StampTable>,
-}
-
-impl Claim {
-    /// `None` unless the region is that of a member of `map`.
-    fn of(region: &Region, map: &Map) -> Option<Claim> {
-        let label = Label::of(region);
-        let stamps = StampTable::of(region).filter(|table| table.pool == map.geometry.seed);
-        let box_id =
-            label.as_ref().map(|label| label.box_id).or(stamps.as_ref().map(|table| table.box_id))?;
-        let address = &map.member(box_id)?.address;
-        // A box that has left the pool may have had the id of one that came later.
-        let is_own = |label: &Label| {
-            label.map.geometry.seed == map.geometry.seed
-                && label.map.member(box_id).is_some_and(|member| member.address == *address)
-        };
-        let stamps = stamps.filter(|table| table.box_id == box_id);
-        label.as_ref().is_none_or(is_own).then_some(Claim { has_label: label.is_some(), box_id, stamps })
-    }
-
-    fn stamp_of(&self, box_id: u8) -> Stamp {
-        self.stamps.as_ref().map(|table| table.stamp_of(box_id)).unwrap_or_default()
-    }
 }
 
 /// The latest map of the pool that most labels belong to.
@@ -87,93 +47,14 @@ fn latest_map(regions: &[Region]) -> Option<Map> {
         .max_by_key(|map| (seeds.iter().filter(|&&it| it == map.geometry.seed).count(), map.ballot))
 }
 
-/// All that speaks for or against the disks.
-struct Evidence<'a> {
-    map: &'a Map,
-    regions: &'a [Region],
-    claims: Vec<(usize, Claim)>,
-}
-
-impl Evidence<'_> {
-    fn judge(&self, box_id: u8, member: &Member) -> Result<Result<Disk, &'static str>, Error> {
-        let own = self.claims.iter().filter(|(_, claim)| claim.box_id == box_id);
-        let Some((index, claim)) = own.max_by_key(|(_, claim)| claim.stamp_of(box_id)) else {
-            return Ok(Err("has no region file here, or an empty or unreadable one"));
-        };
-        let region = &self.regions[*index];
-        match member.aside {
-            Some(Aside::Kept) => return Err(Error::Kept(region.path.clone())),
-            Some(Aside::Uncompared | Aside::Levelled) => return Err(Error::Uncompared(region.path.clone())),
-            Some(Aside::Dropped) => return Ok(Err("has been given up")),
-            None if claim.stamps.is_none() => {
-                return Ok(Err("has lost its stamps, so nothing says how old it is"));
-            }
-            None => {}
-        }
-        let stamp = claim.stamp_of(box_id);
-        let is_behind = self.claims.iter().any(|(_, other)| stamp < other.stamp_of(box_id));
-        if is_behind || stamp < member.lowest_stamp || stamp == Stamp::default() {
-            return Ok(Err("has an old disk"));
-        }
-        let plan = self.map.geometry.plan(region.bytes()).filter(|_| region.bytes() == member.region_bytes);
-        let Some(plan) = plan.filter(|plan| self.has_its_arrays(box_id, member, region, plan)) else {
-            return Ok(Err("lacks replicas that the map places on it"));
-        };
-        let doubt = member.doubt.max(self.doubt(box_id, member, region, stamp));
-        Ok(Ok(Disk { region: *index, plan, doubt, has_label: claim.has_label }))
-    }
-
-    fn has_its_arrays(&self, box_id: u8, member: &Member, region: &Region, plan: &Plan) -> bool {
-        let level_word = majority(region.word(plan.level_word()));
-        let level = if level_word == bits(level_word, 0, 5) * 0x1041 { bits(level_word, 0, 5) } else { 0 };
-        let has_array_of = |(id, partition): (u64, &Partition)| {
-            let mut sites = partition.sites.iter().flatten().filter(|site| site.box_id == box_id);
-            sites.all(|site| {
-                majority(region.word(plan.array_word(site.array))) == u64::from(site.birth) << 13 | (id + 1)
-            })
-        };
-        level >= member.level.into() && (0..).zip(&self.map.partitions).all(has_array_of)
-    }
-
-    fn doubt(&self, box_id: u8, member: &Member, region: &Region, stamp: Stamp) -> Option<Doubt> {
-        let last = self.claims.iter().map(|(_, claim)| claim.stamp_of(claim.box_id)).max()?;
-        let rounds_max = ROUNDS_APART_MAX * self.map.members.len() as u64;
-        if self.map.geometry.format == 4 {
-            // It went by the stamps alone.
-            None
-        } else if self.lacks_a_notch(box_id, member, region) {
-            Some(Doubt::Accused)
-        } else if !region.is_medium_of(member.boot) {
-            Some(Doubt::Copied)
-        } else {
-            (stamp.term != last.term || last.round - stamp.round > rounds_max).then_some(Doubt::Unwatched)
-        }
-    }
-
-    /// A node raised a box's notch after a write that a replica lacked, and then noted it on the other boxes.
-    fn lacks_a_notch(&self, box_id: u8, member: &Member, region: &Region) -> bool {
-        let seed = self.map.geometry.seed;
-        let is_sound = |word: &u64| bits(*word, 0, 22) == bits(checksum_words(seed, [word >> 22]), 0, 22) | 1;
-        let word = region.word(NOTCH_ADDRESS);
-        let mut within_a_bit = [word].into_iter().chain((0..64).map(|bit| word ^ 1 << bit));
-        let notch = within_a_bit.find(is_sound).filter(|_| word != 0).unwrap_or(0) >> 22;
-        self.claims.iter().map(|&(index, _)| &self.regions[index]).any(|other| {
-            let note = other.word(notch_note_address(other, box_id));
-            let sum = checksum_words(seed, [note >> 16, box_id.into(), member.cleared]);
-            bits(note, 0, 16) == bits(sum, 0, 16) && note >> 22 > notch
-        })
-    }
-}
-
 impl Pool {
     /// `regions` are of one pool and of [`FORMATS`](crate::FORMATS), in any order. It fails unless each partition has enough replicas.
     pub fn open(regions: Vec<Region>, trust: Trust) -> Result<Pool, Error> {
         let map = latest_map(&regions).ok_or(Error::NoMap)?;
-        let claim = |(index, region)| Some((index, Claim::of(region, &map)?));
-        let claims = regions.iter().enumerate().filter_map(claim).collect();
-        let evidence = Evidence { map: &map, regions: &regions, claims };
-        let disks = map.members().map(|(box_id, member)| Ok((box_id, evidence.judge(box_id, member)?)));
-        let disks = disks.collect::<Result<_, Error>>()?;
+        let (map, disks) = match map.geometry.format {
+            ..=5 => stamps::judge_all(&map, &regions).map(|disks| (map, disks))?,
+            _ => witnesses::judge_all(map, &regions)?,
+        };
         let pool = Pool { map, disks, trust, regions };
         pool.require_voters()?;
         for (id, partition) in pool.map.partitions.iter().enumerate() {
@@ -213,6 +94,14 @@ impl Pool {
         Some(&self.regions[self.disk(box_id).ok()?.region].path)
     }
 
+    /// Those of the boxes that are read, and of its witness-only boxes.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        let witness_only = self.regions.iter().filter(|region| witnesses::is_witness_only(region, &self.map));
+        self.members()
+            .filter_map(|(box_id, _)| self.file(box_id))
+            .chain(witness_only.map(|it| it.path.as_path()))
+    }
+
     /// Names each box that is not read, and says why.
     pub fn boxes_out(&self) -> Vec<String> {
         self.disks
@@ -229,7 +118,7 @@ impl Pool {
         self.disks.get(&box_id).ok_or("has left the pool")?.as_ref().map_err(|&flaw| flaw)
     }
 
-    /// A map was agreed once most voters had it. So most voters' labels include the latest.
+    /// A map was agreed once most voters had it. So most voters' labels include the latest, unless one of them has gone back.
     fn require_voters(&self) -> Result<(), Error> {
         let flaw = |box_id: u8| match self.disk(box_id) {
             Ok(disk) if disk.has_label => None,
@@ -237,9 +126,21 @@ impl Pool {
             Err(flaw) => Some(self.describe(box_id, flaw)),
         };
         for voters in self.map.voters {
-            let flaws = Vec::from_iter((0..128).filter(|box_id| voters >> box_id & 1 == 1).filter_map(flaw));
+            let ids = || (0..128).filter(|box_id| voters >> box_id & 1 == 1);
+            let flaws = Vec::from_iter(ids().filter_map(flaw));
             if 2 * flaws.len() >= voters.count_ones() as usize {
                 return Err(Error::TooFewVoters(flaws.join(", ")));
+            }
+            let is_unchecked = |&box_id: &u8| {
+                self.disk(box_id).is_ok_and(|disk| disk.has_label && disk.doubt == Some(Doubt::Unchecked))
+            };
+            let unchecked = Vec::from_iter(ids().filter(is_unchecked).map(|it| self.describe(it, UNCHECKED)));
+            let is_bare = 2 * (flaws.len() + 1) >= voters.count_ones() as usize;
+            if is_bare && !unchecked.is_empty() && self.trust == Trust::Refuse {
+                return Err(Error::Doubted {
+                    place: "the map".into(),
+                    flaws: [flaws, unchecked].concat().join(", "),
+                });
             }
         }
         Ok(())
@@ -250,6 +151,13 @@ impl Pool {
             let disk = self.disk(site?.box_id).ok()?;
             Some(Replica { region: &self.regions[disk.region], plan: &disk.plan, array: site?.array })
         })
+    }
+
+    /// Whether a disk that an operator has trusted serves without the third. What the two lack is then given up.
+    pub(crate) fn forks(&self, partition: &Partition) -> bool {
+        let replicas = self.replicas(partition);
+        let present = || (0..3).filter(|&position| replicas[position].is_some());
+        present().count() == 2 && present().any(|position| partition.is_trusted(position))
     }
 
     /// Fails unless the positions that are `heard`, and in, are sure to include one that has the latest committed state.
@@ -266,7 +174,9 @@ impl Pool {
         let doubts = || (0..3).filter_map(disk).map(|disk| disk.doubt);
         let count = doubts().count();
         let gravest = doubts().max().flatten();
+        let is_trusted = |position: usize| partition.is_trusted(position) && disk(position).is_some();
         let is_sure = match count {
+            2 if (0..3).any(is_trusted) && !self.forks(partition) => false,
             3 => doubts().filter(|&doubt| doubt == Some(Doubt::Accused)).count() <= 1,
             // Once the third had been given up, each write went to both.
             2 if partition.sites[..3].iter().any(Option::is_none) => gravest <= Some(Doubt::Unwatched),
@@ -286,6 +196,8 @@ impl Pool {
                 Ok(Some(Doubt::Copied)) => "has a file that has been copied or restored",
                 Ok(Some(Doubt::Accused)) => "lacks a write that it had confirmed",
                 Ok(Some(Doubt::Superseded)) => "may have given its replicas to another",
+                Ok(Some(Doubt::Unchecked)) => UNCHECKED,
+                Ok(None) if is_trusted(position) => "counts only on an operator's word",
                 Ok(None) => self.map.requires_third.then_some("was not to be believed without the third")?,
             };
             Some(self.describe(site.box_id, flaw))

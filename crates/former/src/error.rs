@@ -14,6 +14,11 @@ pub enum Error {
     InUse(PathBuf),
     #[error("none of the region files has a sound label; {MEND}")]
     NoMap,
+    #[error(
+        "the pool was made by an unreleased build, whose format 6 is not that of any release; `export` it with that build, \
+         and `import` the file into a new pool"
+    )]
+    UnreleasedFormat,
     #[error("too few boxes are left to tell which map is the latest: {0}; {MEND}")]
     TooFewVoters(String),
     #[error("the pool's map has been recovered, and its boxes are yet to be searched; {MEND}")]

@@ -1,10 +1,6 @@
-//! What a region begins with: its box's stamps, and its label, which has the map.
-//!
-//! ```text
-//! 8       the notch                                                      not in format 4
-//! 64      the table of stamps, twice, each followed by 16 notes of notches
-//! 4096    the label, twice; the notes of further boxes end the second
-//! ```
+//! A region's label, which has the map, and the nameplate of format 6. The label lies twice at 4096.
+
+use std::ops::RangeBounds;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -12,27 +8,25 @@ use serde::de::DeserializeOwned;
 use crate::places::{Geometry, label_room_bytes};
 use crate::region::{HEADER_BYTES, Region};
 
-const STAMPS: [u64; 2] = [64, 2080];
-const STAMPS_ROOM_BYTES: u64 = 2016;
-
-/// A mender raised each box's stamp several times a second, and noted it on the others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub struct Stamp {
-    pub term: u64,
-    pub round: u64,
-}
-
-#[derive(Deserialize)]
-pub struct StampTable {
-    /// The seed of its geometry.
-    pub pool: u64,
-    pub box_id: u8,
-    pub stamps: Vec<Stamp>,
-}
+const NAMEPLATES: [u64; 2] = [512, 1024];
+const NAMEPLATE_ROOM_BYTES: u64 = 512;
 
 pub struct Label {
     pub box_id: u8,
     pub map: Map,
+}
+
+/// Says whose disk a box has.
+#[derive(Deserialize)]
+pub struct Nameplate {
+    /// The seed of its geometry.
+    pool: u64,
+    pub box_id: u8,
+    _heartbeat: (u64, u64),
+    /// The version of a map that had been agreed.
+    pub map: u64,
+    _members: u128,
+    pub series: u64,
 }
 
 pub struct Map {
@@ -46,8 +40,13 @@ pub struct Map {
     /// The mender ran with `--require-third`.
     pub requires_third: bool,
     pub partitions: Vec<Partition>,
+    /// The ids of the boxes that only keep notes.
+    pub witness_boxes: Vec<u8>,
+    /// By box id, for members that have no active replica.
+    pub lineages: Vec<(u8, Lineage)>,
 }
 
+/// A field that its format lacks has the default.
 pub struct Member {
     pub address: String,
     pub rack: String,
@@ -62,15 +61,37 @@ pub struct Member {
     /// Notes of its notch count only if they were made for this.
     pub cleared: u64,
     pub aside: Option<Aside>,
+    pub witnesses: Witnesses,
+    /// The version of the map that began the present series of its notches.
+    pub series: u64,
+    /// The series that began when it was last formatted.
+    pub formatted: u64,
 }
 
-/// Why a good stamp is not enough for a disk. The gravest is last.
+/// A mender raised each box's stamp several times a second, and noted it on the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Stamp {
+    pub term: u64,
+    pub round: u64,
+}
+
+/// Two sets of box ids, which differ while the list changes.
+#[derive(Clone, Copy, Default, Deserialize)]
+pub struct Witnesses {
+    pub current: u128,
+    /// Empty in a series that has no notes yet.
+    pub former: u128,
+}
+
+/// Why a disk that is not shown to be old still does not count as one of two. The gravest is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub enum Doubt {
     Unwatched,
     Copied,
     Accused,
     Superseded,
+    /// No map holds this one.
+    Unchecked,
 }
 
 /// What became of a box that was out when others were believed by their stamps.
@@ -86,12 +107,33 @@ pub struct Partition {
     pub generation: u64,
     /// The three positions, and the replica that is moving in. `None` for one that has been given up.
     pub sites: [Option<Site>; 4],
+    pub statuses: [Status; 4],
+    /// No step of a lower generation could reach the replica.
+    pub fences: [u64; 4],
+    pub floor: Floor,
     /// How often its buckets have been doubled.
     pub level: u8,
     /// While the last doubling goes on, the generation in which it began.
     pub splitting_since: Option<u64>,
     /// `recover-map` has not yet found what a lost map did to it.
     pub is_unsearched: bool,
+}
+
+/// What a partition's versions count from.
+#[derive(Clone, Copy, Default, Deserialize)]
+pub struct Floor {
+    pub height: u64,
+    /// The generation in which it rose.
+    pub since: u64,
+}
+
+/// The boots of a box before its present one, back to the last under which it had an active replica.
+#[derive(Clone, Default, Deserialize)]
+pub struct Lineage {
+    /// The last is the one that the disk showed when the present boot was let in.
+    pub earlier: Vec<u64>,
+    /// The version of the map that did so.
+    pub since: u64,
 }
 
 /// Where a replica has its slots.
@@ -103,12 +145,15 @@ pub struct Site {
     pub birth: u8,
 }
 
-/// A position that is catching up is on a disk that has restarted, as every disk of a stopped pool has.
-#[derive(Deserialize)]
-enum Status {
+/// No quorum goes by whether a replica had caught up, for every box of a stopped pool must restart.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub enum Status {
     Active,
-    CatchingUp(#[expect(dead_code, reason = "it is only passed over")] u64),
+    /// Since this generation.
+    CatchingUp(u64),
     Lost,
+    /// The same, on a disk that counts on an operator's word.
+    Trusted(u64),
 }
 
 /// Reads one field after another.
@@ -124,9 +169,9 @@ impl Fields<'_> {
         Some(value)
     }
 
-    /// Fields that format 4 lacks.
-    fn take_new<T: DeserializeOwned + Default>(&mut self) -> Option<T> {
-        if self.format == 4 { Some(T::default()) } else { self.take() }
+    /// Fields that only these formats have.
+    fn take_in<T: DeserializeOwned + Default>(&mut self, formats: impl RangeBounds<u64>) -> Option<T> {
+        if formats.contains(&self.format) { self.take() } else { Some(T::default()) }
     }
 
     fn list<T>(&mut self, item: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {
@@ -138,16 +183,30 @@ impl Fields<'_> {
         let (ballot, geometry): (_, Geometry) = self.take()?;
         let members = self.list(|it| if it.take()? { it.member().map(Some) } else { Some(None) })?;
         let voters = self.take()?;
-        let (requires_third, _range_buckets, _pace): (bool, u32, Option<u64>) = self.take()?;
+        let requires_third = self.take_in(..=5)?;
+        let (_range_buckets, _pace): (u32, Option<u64>) = self.take()?;
         let partitions = self.list(Fields::partition)?;
-        let geometry = Geometry { format: self.format, ..geometry };
-        Some(Label { box_id, map: Map { ballot, geometry, members, voters, requires_third, partitions } })
+        let (_timeline, witness_boxes): (u64, Vec<(u8, String, String, bool)>) = self.take_in(6..)?;
+        let lineages = if self.rest.is_empty() { Vec::new() } else { self.take_in(6..)? };
+        let map = Map {
+            ballot,
+            geometry: Geometry { format: self.format, ..geometry },
+            members,
+            voters,
+            requires_third,
+            partitions,
+            witness_boxes: witness_boxes.into_iter().map(|(box_id, ..)| box_id).collect(),
+            lineages,
+        };
+        Some(Label { box_id, map })
     }
 
     fn member(&mut self) -> Option<Member> {
         let (address, rack): (String, String) = self.take()?;
-        let (region_bytes, boot, is_draining, level, lowest_stamp): (_, _, bool, _, _) = self.take()?;
-        let (doubt, cleared, aside) = self.take_new()?;
+        let (region_bytes, boot, is_draining, level) = self.take()?;
+        let lowest_stamp = self.take_in(..=5)?;
+        let (doubt, cleared, aside): (Option<Doubt>, _, _) = self.take_in(5..=5)?;
+        let (witnesses, series, formatted, is_superseded): (_, _, _, bool) = self.take_in(6..)?;
         Some(Member {
             address,
             rack,
@@ -156,24 +215,35 @@ impl Fields<'_> {
             boot,
             level,
             lowest_stamp,
-            doubt,
+            doubt: doubt.or(is_superseded.then_some(Doubt::Superseded)),
             cleared,
             aside,
+            witnesses,
+            series,
+            formatted,
         })
     }
 
     fn partition(&mut self) -> Option<Partition> {
-        let (generation, statuses): (u64, [Status; 4]) = self.take()?;
-        let (_fences, _moving, _salvages): ([u64; 4], Option<u8>, u32) = self.take()?;
-        let _salvaged_at_ms: u64 = self.take_new()?;
+        let (generation, statuses, fences): (u64, [Status; 4], [u64; 4]) = self.take()?;
+        let (_moving, _salvages): (Option<u8>, u32) = self.take()?;
+        let _salvaged_at_ms: u64 = self.take_in(5..)?;
         let (level, is_splitting): (u8, bool) = self.take()?;
-        let (since, unsearched, _forgotten_from): (u64, u8, u64) = self.take_new()?;
-        let _followed_deeds: Vec<(u8, u64)> = self.take_new()?;
-        let _unheard: Vec<(u8, Site, u64)> = self.take_new()?;
+        let since: u64 = self.take_in(5..)?;
+        let floor = self.take_in(6..)?;
+        let (unsearched, _forgotten_from, _followed_deeds): (u8, u64, Vec<(u8, u64)>) = self.take_in(5..)?;
+        let _unheard: Vec<(u8, Site, u64)> = self.take_in(5..=5)?;
         let sites: [Site; 4] = self.take()?;
-        let sites = std::array::from_fn(|it| (!matches!(statuses[it], Status::Lost)).then_some(sites[it]));
-        let splitting_since = is_splitting.then_some(since);
-        Some(Partition { generation, sites, level, splitting_since, is_unsearched: unsearched != 0 })
+        Some(Partition {
+            generation,
+            sites: std::array::from_fn(|it| (statuses[it] != Status::Lost).then_some(sites[it])),
+            statuses,
+            fences,
+            floor,
+            level,
+            splitting_since: is_splitting.then_some(since),
+            is_unsearched: unsearched != 0,
+        })
     }
 }
 
@@ -186,6 +256,21 @@ impl Label {
             Fields { rest: &bytes, format: region.header.format }.label()
         };
         [4096, 4096 + room_bytes].into_iter().filter_map(copy).max_by_key(|label| label.map.ballot)
+    }
+
+    /// Whether the disk with this label is that of a member of `map`. A box that has left the pool may have had the id of one
+    /// that came later.
+    pub fn is_of(&self, map: &Map) -> bool {
+        let addresses = self.map.member(self.box_id).zip(map.member(self.box_id));
+        self.map.geometry.seed == map.geometry.seed
+            && addresses.is_some_and(|(then, now)| then.address == now.address)
+    }
+}
+
+impl Nameplate {
+    pub fn of(region: &Region, map: &Map) -> Option<Nameplate> {
+        let copy = |address| postcard::from_bytes(&region.unseal(address, NAMEPLATE_ROOM_BYTES)?).ok();
+        NAMEPLATES.into_iter().find_map(copy).filter(|it: &Nameplate| it.pool == map.geometry.seed)
     }
 }
 
@@ -204,24 +289,19 @@ impl Map {
     pub fn member(&self, box_id: u8) -> Option<&Member> {
         self.members.get(usize::from(box_id))?.as_ref()
     }
-}
 
-impl StampTable {
-    pub fn of(region: &Region) -> Option<StampTable> {
-        let copy = |address| postcard::from_bytes(&region.unseal(address, STAMPS_ROOM_BYTES)?).ok();
-        STAMPS.into_iter().find_map(copy)
-    }
-
-    pub fn stamp_of(&self, box_id: u8) -> Stamp {
-        self.stamps.get(usize::from(box_id)).copied().unwrap_or_default()
+    /// Each partition that has a replica on a box, with its id and the position of that replica.
+    pub fn replicas_on(&self, box_id: u8) -> impl Iterator<Item = (usize, &Partition, usize)> {
+        self.partitions.iter().enumerate().filter_map(move |(id, partition)| {
+            let position =
+                partition.sites.iter().position(|site| site.is_some_and(|it| it.box_id == box_id))?;
+            Some((id, partition, position))
+        })
     }
 }
 
-/// Where a region has its note of another box's notch.
-pub fn notch_note_address(region: &Region, box_id: u8) -> u64 {
-    let id = u64::from(box_id);
-    match STAMPS.get(usize::from(box_id) / 16) {
-        Some(table) => table + STAMPS_ROOM_BYTES - (16 - id % 16) * 8,
-        None => 4096 + 2 * label_room_bytes(region.bytes()) - (128 - id) * 8,
+impl Partition {
+    pub fn is_trusted(&self, position: usize) -> bool {
+        matches!(self.statuses[position], Status::Trusted(_))
     }
 }

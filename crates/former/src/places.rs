@@ -1,9 +1,10 @@
 //! Which bucket a key is in, and where a region has its slots.
 //!
 //! ```text
-//! region   stamps | label x 2 | array table | arrays of slots | location hints | segment table | hole lists | heap
+//! region   first page | label x 2 | array table | arrays of slots | location hints | segment table | hole lists | heap
 //! heap     segments ... | level 2 | level 1
 //! level    for each array: the slots of the buckets that it adds | their location hints
+//!          in format 6 the word of a location hint may hold a commit note instead
 //! alias    0xff | sign 7 | tag hash 8 | fingerprint 8 | hash slot 2        stands for a long key in a transaction
 //! ```
 
@@ -101,6 +102,12 @@ impl Geometry {
         if level == 0 { 0..end } else { end / 2..end }
     }
 
+    /// The level that added a bucket, and its place among those that it added.
+    fn level_and_place(&self, index: u32) -> (u8, u64) {
+        let level = (u32::BITS - (index / self.buckets_per_partition).leading_zeros()) as u8;
+        (level, (index - self.added_at(level).start).into())
+    }
+
     /// What an array's slots and location hints take at level 0.
     fn array_bytes(&self) -> (u64, u64) {
         let buckets = u64::from(self.buckets_per_partition);
@@ -143,18 +150,34 @@ impl Plan {
         self.array_word(self.geometry.arrays)
     }
 
+    /// The first page that begins after the slots of level 0.
+    pub fn page_after_slots(&self) -> u64 {
+        self.starts(0, 0).1.next_multiple_of(4096)
+    }
+
     pub fn slot(&self, array: u32, index: u32) -> u64 {
-        let geometry = &self.geometry;
-        let level = (u32::BITS - (index / geometry.buckets_per_partition).leading_zeros()) as u8;
-        let offset = u64::from(index - geometry.added_at(level).start) * SLOT_BYTES;
+        let (level, place) = self.geometry.level_and_place(index);
+        self.starts(array, level).0 + place * SLOT_BYTES
+    }
+
+    pub fn commit_note(&self, array: u32, index: u32) -> u64 {
+        let (level, place) = self.geometry.level_and_place(index);
+        self.starts(array, level).1 + place * 8
+    }
+
+    /// Where an array has the slots of a level, and their location hints.
+    fn starts(&self, array: u32, level: u8) -> (u64, u64) {
+        let (geometry, array) = (&self.geometry, u64::from(array));
         let (slots_bytes, hints_bytes) = geometry.array_bytes();
         if level == 0 {
-            return self.slots + u64::from(array) * slots_bytes + offset;
+            let hints = self.slots + u64::from(geometry.arrays) * slots_bytes;
+            return (self.slots + array * slots_bytes, hints + array * hints_bytes);
         }
         let first_level_bytes = (slots_bytes + hints_bytes).next_multiple_of(SLOT_BYTES);
         let levels_bytes = u64::from(geometry.arrays) * first_level_bytes * ((1 << level) - 1);
         let segments = levels_bytes / u64::from(geometry.segment_bytes) + u64::from(level);
         let start = self.heap_end.saturating_sub(segments * u64::from(geometry.segment_bytes));
-        start + u64::from(array) * (first_level_bytes << (level - 1)) + offset
+        let slots = start + array * (first_level_bytes << (level - 1));
+        (slots, slots + (slots_bytes << (level - 1)))
     }
 }

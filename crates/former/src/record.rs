@@ -4,7 +4,8 @@
 //! slot     head | fields ^ head | subject ^ head | tie
 //! head     0 | address / 8: 39 | size class 8 | flags 2 | check 14         names a record
 //!          1 | rank 37 | hash 12 | check 14                                an empty bucket, folded into its head
-//! header   checksum 8 | view 12 | promised 12 | seq 8 | author 8 | entries 2 | unborn, marks 1 | rest 5 | 32 for each mark | entries
+//! header   checksum 8 | view 12 | promised 12 | seq 8 | author 8 | a flag, entries 2 | unborn, marks 1 | rest 5 | marks | entries
+//! mark     view 12 | zero 4 | seq 8 | author 8                              a state beside a view change, the newest first
 //! entry    fingerprint 8 | tag 8 | write 8 | version 8 | checksum 8 | deadline 48 bits, key length 11, part 5
 //!          | address / 8: 39 bits, list words 5, role 2, kind 2, length 16
 //! blob     key | one part of the value
@@ -25,6 +26,8 @@ const LIST_DEPTH_MAX: usize = 10;
 const OUTERMOST_LIST_BYTES_MAX: usize = 31 * 8;
 /// A flipped bit is looked for this far: in the longest key, and the longest value that format 5 restored.
 const SEARCHED_BYTES_MAX: usize = 9 << 10;
+/// What an export of format 6 has made a write keep is stored as a staged value of this kind.
+const KEPT: u8 = 3;
 /// The ways to fit a generation, a view and a seq into part of a word. The number of the way is above them.
 const FOLDED_RANK: [[u32; 3]; 2] = [[10, 5, 21], [20, 4, 12]];
 const SUMMARY_RANK: [[u32; 3]; 4] = [[8, 6, 43], [14, 6, 37], [12, 14, 31], [26, 6, 25]];
@@ -35,6 +38,12 @@ pub struct Rank {
     pub generation: u64,
     pub view: u64,
     pub seq: u64,
+}
+
+impl Rank {
+    pub fn is_in_view_of(self, other: Rank) -> bool {
+        (self.generation, self.view) == (other.generation, other.view)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +81,12 @@ pub struct State {
     pub rank: Rank,
     /// It is a child's, which has yet to get all its keys from its parent.
     pub is_unborn: bool,
+    /// A random number for the attempt that made it. 0 if it is folded.
+    pub author: u64,
+    /// If it is the first state of its view, the rank of the one that it was made from.
+    pub begins_view_from: Option<Rank>,
+    /// It has some entry, if only one that is kept for an export. Those are not among `entries`.
+    pub has_entries: bool,
     pub entries: Vec<Entry>,
 }
 
@@ -157,7 +172,7 @@ impl Reader<'_> {
         let sum = if self.geometry.format == 4 { checksum } else { locating_checksum };
         let sound = |bytes: &[u8]| {
             let counts = bytes.get(48..51)?;
-            let entries = number(&counts[..2]) as usize;
+            let entries = bits(number(&counts[..2]), 0, 15) as usize;
             let header = bytes.get(..entries_start(bytes) + entries * ENTRY_BYTES)?;
             (number(&header[..8]) == sum(seed, &header[8..])).then(|| header.to_vec())
         };
@@ -246,8 +261,23 @@ fn rank_in(header: &[u8]) -> Rank {
 }
 
 fn state_in(header: &[u8]) -> State {
-    let entries = header[entries_start(header)..].chunks(ENTRY_BYTES).map(Entry::decode).collect();
-    State { rank: rank_in(header), is_unborn: header[50] >> 7 == 1, entries }
+    let (marks, entries) = header[FIXED_BYTES..].split_at(entries_start(header) - FIXED_BYTES);
+    let mut marked = marks.chunks(MARK_BYTES).map(|mark| Rank {
+        generation: number(&mark[..6]),
+        view: number(&mark[6..12]),
+        seq: number(&mark[16..24]),
+    });
+    let rank = rank_in(header);
+    let begins_view = marked.next() == Some(rank);
+    let is_kept = |entry: &Entry| entry.role == Role::Staged && entry.kind == KEPT;
+    State {
+        rank,
+        is_unborn: header[50] >> 7 == 1,
+        author: number(&header[40..48]),
+        begins_view_from: begins_view.then(|| marked.next().unwrap_or(rank)),
+        has_entries: !entries.is_empty(),
+        entries: entries.chunks(ENTRY_BYTES).map(Entry::decode).filter(|entry| !is_kept(entry)).collect(),
+    }
 }
 
 impl Entry {

@@ -45,16 +45,20 @@ fn the_kept_pool_of_each_former_format_is_upgraded_as_the_manual_says() {
     }
 }
 
-/// Commit a151d91d wrote it, and was killed amid transactions and a doubling of the index.
+/// Commit a151d91d wrote it, and was killed amid transactions and a doubling of the index. Its fourth box is witness-only.
 #[test]
-fn the_kept_pool_of_format_6_opens_whole() {
+fn the_killed_pool_of_format_6_is_upgraded_whole() {
     let addresses = ["127.72.0.1:7100", "127.72.0.2:7100", "127.72.0.3:7100", "127.72.0.4:7100"];
     let _addresses = take(&addresses);
-    let mut pool = unpack("format-6-killed");
-    addresses.iter().enumerate().for_each(|(index, address)| start_box_at(&mut pool, index, address));
-    let mut wire = start_servers(&mut pool);
-    assert_no_transaction_is_torn(&pool, &mut wire);
-    assert_serves(&pool, &mut wire);
+    for missing in [None, Some(0), Some(1), Some(2), Some(3)] {
+        let mut pool = unpack("format-6-killed");
+        let mut old = move_aside_and_start_at(&mut pool, &addresses);
+        missing.map(|index| old.remove(index));
+        let mut wire = start_servers(&mut pool);
+        succeeds(pool.command(&["upgrade"]).args(&old));
+        assert_no_transaction_is_torn(&pool, &mut wire);
+        assert_serves(&pool, &mut wire);
+    }
 }
 
 /// Format 4 has no doubts about a copy, so this is also the test of two disks that are believed by their stamps.
@@ -236,11 +240,15 @@ pub fn assert_no_transaction_is_torn(kept: &Pool, wire: &mut Wire) {
 }
 
 /// Returns the old region files.
-fn move_aside_and_start_anew(pool: &mut Pool) -> [String; 3] {
-    let old = [0, 1, 2].map(|index| pool.path(&format!("box{index}.old")));
+fn move_aside_and_start_anew(pool: &mut Pool) -> Vec<String> {
+    move_aside_and_start_at(pool, &BOXES)
+}
+
+fn move_aside_and_start_at(pool: &mut Pool, addresses: &[&str]) -> Vec<String> {
+    let old = Vec::from_iter((0..addresses.len()).map(|index| pool.path(&format!("box{index}.old"))));
     for (index, file) in old.iter().enumerate() {
         fs::rename(pool.path(&format!("box{index}.region")), file).unwrap();
-        start_box(pool, index);
+        start_box_at(pool, index, addresses[index]);
     }
     pool.run(&["init"]);
     old

@@ -41,6 +41,7 @@ mod slow_names;
 mod space;
 mod up;
 mod upgrade;
+mod upgrade_of_format_6;
 mod upgrade_of_machines;
 mod watching;
 mod witnesses;

@@ -24,7 +24,7 @@ use crate::format::{assert_no_transaction_is_torn, contents, expect_all, unpack}
 const STAGE: &str = "upgrade-in-progress";
 
 /// It gets free ports, so that tests can run side by side. An upgrade knows a region by its label, and not by its address.
-fn on_free_ports(pool: Pool) -> Pool {
+pub fn on_free_ports(pool: Pool) -> Pool {
     let mut state = state(&pool);
     edit_pool_file(&pool, |file| {
         let mut ports = serde_json::Map::new();
@@ -55,7 +55,7 @@ fn edit_pool_file(pool: &Pool, edit: impl FnOnce(&mut PoolFile)) -> PoolFile {
     file
 }
 
-fn upgrade(pool: &Pool) -> Command {
+pub fn upgrade(pool: &Pool) -> Command {
     ppool(&["upgrade", "--dir", &pool.path("")])
 }
 
@@ -66,7 +66,7 @@ fn files(pool: &Pool) -> BTreeMap<String, Option<Vec<u8>>> {
 }
 
 #[track_caller]
-fn assert_is_refused_and_left_alone(pool: &Pool, words: &str) {
+pub fn assert_is_refused_and_left_alone(pool: &Pool, words: &str) {
     let before = files(pool);
     refuses(&mut upgrade(pool), words);
     refuses(&mut pool.up_command(&[]), words);
@@ -74,7 +74,7 @@ fn assert_is_refused_and_left_alone(pool: &Pool, words: &str) {
 }
 
 /// Starts the pool.
-fn assert_has_all_acknowledged_writes(pool: &mut Pool) -> Wire {
+pub fn assert_has_all_acknowledged_writes(pool: &mut Pool) -> Wire {
     pool.open(&[]);
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
     expect_all(&mut wire, &contents(pool));
@@ -83,7 +83,7 @@ fn assert_has_all_acknowledged_writes(pool: &mut Pool) -> Wire {
     wire
 }
 
-fn assert_answers_as_the_former_release(pool: &mut Pool) {
+pub fn assert_answers_as_the_former_release(pool: &mut Pool) {
     let mut wire = assert_has_all_acknowledged_writes(pool);
     expect_all(&mut wire, &fs::read_to_string(pool.path("in-flight.txt")).unwrap());
     pool.assert_sound();

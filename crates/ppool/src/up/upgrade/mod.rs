@@ -83,7 +83,7 @@ pub fn upgrade(path: &Path, elsewhere: &[PathBuf], options: &Options) -> Result<
     let pool = directory.pool_file().load()?;
     let transfer = Transfer::survey(&files, &pool, options).with_context(unchanged)?;
     let mut members = regions_in(path)?;
-    members.retain(|file| transfer.old.members().any(|(box_id, _)| transfer.old.file(box_id) == Some(file)));
+    members.retain(|file| transfer.old.files().any(|it| it == file));
     let expired = fill_stage(&directory, &state, &pool, &transfer).inspect_err(|_| drop(switch.clear()));
     let expired = expired.with_context(unchanged)?;
     let stopped = "the upgrade has stopped while it moved its files; run it again";
