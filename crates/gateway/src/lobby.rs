@@ -12,7 +12,6 @@ use bytes::Bytes;
 use fabric::tcp::{AcceptedSocket, Stream};
 use fabric::tls::TlsAcceptor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::commands::local::{self, Credentials};
@@ -20,6 +19,7 @@ use crate::pipeline::OVERLOADED;
 use crate::reply::{Protocol, Reply};
 use crate::request::{Parsed, Parser};
 use crate::shared::{Seat, Shared};
+use crate::socket::Socket;
 use crate::words::lowercase;
 
 /// How long a stranger may take over its TLS handshake and the password.
@@ -45,7 +45,7 @@ pub struct Lobby {
 
 /// A connection that may go on to a thread that serves.
 pub struct Admitted {
-    pub socket: AcceptedSocket,
+    pub socket: AcceptedSocket<Socket>,
     /// What has been read but not answered. It begins with the command that gave the password.
     pub unanswered: Vec<u8>,
     /// When the connection began to wait for the gateway, and no longer the gateway for it.
@@ -78,7 +78,7 @@ impl Lobby {
     }
 
     /// Ends with an error for all but a client. The caller sets the time limit.
-    pub async fn receive(&self, socket: TcpStream, peer: SocketAddr) -> io::Result<Admitted> {
+    pub async fn receive(&self, socket: Socket, peer: SocketAddr) -> io::Result<Admitted> {
         let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
         let (mut unanswered, waiting_since) = match self.shared.password {
             Some(_) => self.await_password(socket.stream(), peer).await?,

@@ -132,14 +132,14 @@ impl Acceptor {
 }
 
 /// A listener's end of a connection. It can be sent from the thread that greets strangers to one that serves.
-pub enum AcceptedSocket {
-    Plain(TcpStream),
-    Tls(Box<server::TlsStream<TcpStream>>),
+pub enum AcceptedSocket<S = TcpStream> {
+    Plain(S),
+    Tls(Box<server::TlsStream<S>>),
 }
 
-impl AcceptedSocket {
+impl<S: Stream + AsFd + From<TcpStream> + 'static> AcceptedSocket<S> {
     /// Makes the TLS handshake, if there is to be one.
-    pub async fn new(socket: TcpStream, tls: Option<&TlsAcceptor>) -> io::Result<AcceptedSocket> {
+    pub async fn new(socket: S, tls: Option<&TlsAcceptor>) -> io::Result<AcceptedSocket<S>> {
         Ok(match tls {
             None => AcceptedSocket::Plain(socket),
             Some(tls) => AcceptedSocket::Tls(Box::new(Box::pin(tls.accept(socket)).await?)),
@@ -153,18 +153,27 @@ impl AcceptedSocket {
         }
     }
 
+    /// What lies below TLS.
+    pub fn socket(&mut self) -> &mut S {
+        match self {
+            AcceptedSocket::Plain(socket) => socket,
+            AcceptedSocket::Tls(stream) => stream.get_mut().0,
+        }
+    }
+
     /// Moves the socket to the calling thread's event loop.
-    pub fn attach(self) -> io::Result<Box<dyn Stream>> {
-        Ok(match self {
-            AcceptedSocket::Plain(socket) => Box::new(TcpStream::from_std(socket.into_std()?)?),
-            AcceptedSocket::Tls(mut stream) => {
-                // A TLS stream cannot be taken apart and put together again, so a duplicate of its socket
-                // replaces the original.
-                let socket = stream.get_mut().0;
-                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-                stream
-            }
-        })
+    pub fn attach(mut self) -> io::Result<AcceptedSocket<S>> {
+        // A TLS stream cannot be taken apart and put together again, so a duplicate of its socket replaces the original.
+        let socket = self.socket();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?.into();
+        Ok(self)
+    }
+
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        match self {
+            AcceptedSocket::Plain(socket) => Box::new(socket),
+            AcceptedSocket::Tls(stream) => stream,
+        }
     }
 }
 
@@ -178,7 +187,11 @@ pub struct Accepted {
 impl Accepted {
     /// Moves the socket to the calling thread's event loop.
     pub fn attach(self) -> io::Result<Connection> {
-        Ok(Connection { stream: self.socket.attach()?, signer: self.signer, verifier: self.verifier })
+        Ok(Connection {
+            stream: self.socket.attach()?.into_stream(),
+            signer: self.signer,
+            verifier: self.verifier,
+        })
     }
 }
 

@@ -5,10 +5,12 @@
 
 mod connection;
 mod frame;
+mod link;
 mod typed;
 mod wire;
 
 pub use self::connection::Connection;
 pub use self::frame::{Frame, Limits, Reply, encode, write_command};
+pub use self::link::Link;
 pub use self::typed::{Redis, key, value};
 pub use self::wire::Wire;

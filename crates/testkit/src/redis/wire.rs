@@ -2,24 +2,34 @@
 
 use std::io::{BufReader, Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 
 use futures::FutureExt;
 use futures::io::AllowStdIo;
 use tokio_util::compat::FuturesAsyncReadCompatExt;
 
 use super::frame::{Frame, Limits, encode};
+use super::link::Link;
 use crate::PATIENCE;
 
 /// A connection that shows replies as they are on the wire, with a space for each line break.
-pub struct Wire(pub BufReader<TcpStream>);
+pub struct Wire(pub BufReader<Link>);
 
 impl Wire {
     pub fn connect(address: &str) -> Wire {
+        Wire::connect_trusting(address, None)
+    }
+
+    /// Over TLS, if there is an `authority` to trust.
+    pub fn connect_trusting(address: &str, authority: Option<&Path>) -> Wire {
         let stream = TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream.set_write_timeout(Some(PATIENCE)).unwrap();
         stream.set_nodelay(true).unwrap();
-        Wire(BufReader::new(stream))
+        Wire(BufReader::new(match authority {
+            Some(authority) => Link::over_tls(stream, authority),
+            None => Link::Plain(stream),
+        }))
     }
 
     pub fn send(&mut self, bytes: &str) -> std::io::Result<()> {

@@ -1,13 +1,13 @@
 //! Every command is answered, and a write that is known to be overdue is not started.
 
 use std::fs;
-use std::net::Shutdown;
 use std::thread;
 use std::time::Duration;
 
 use testkit::{Pool, Wire, eventually};
 
-use super::{port, spawn_gateway};
+use super::spawn_gateway;
+use super::transport::{Gateway, Transport, with_and_without_tls};
 
 const BOXES: [&str; 3] = ["box0", "box1", "box2"];
 
@@ -49,64 +49,61 @@ fn writes_behind_a_stalled_command_are_not_started_when_the_pool_comes_back() {
     eventually("new writes are taken", || wire.call("SET k newer") == "+OK");
 }
 
-#[test]
-fn a_paused_gateway_does_not_start_the_writes_of_clients_that_have_left() {
+fn a_paused_gateway_does_not_start_the_writes_of_clients_that_have_left(transport: Transport) {
     let mut pool = Pool::start(&[]);
-    let address = spawn_gateway(&mut pool, &["--timeout-ms", "1000"]);
-    let name = format!("gateway-{}", port(&address));
-    let mut patient = Wire::connect(&address);
-    let mut earlier = Wire::connect(&address);
+    let gateway = transport.spawn_gateway(&mut pool, &["--timeout-ms", "1000"]);
+    let (mut patient, mut earlier, later) =
+        (gateway.connect(), gateway.connect(), gateway.connect_when_frozen());
     eventually("the gateway serves", || earlier.call("GET k") == "$-1");
 
-    pool.freeze(&name);
-    let mut leavers = [earlier, Wire::connect(&address)];
+    pool.freeze(&gateway.name);
+    let mut leavers = [earlier, later()];
     for wire in &mut leavers {
         wire.send("SET k late\r\n").unwrap();
         // To the gateway this is a close, but the test can still see when the command has had its turn.
-        wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        wire.0.get_mut().close_side();
     }
     patient.send("PING\r\n").unwrap();
     let mut elsewhere = Wire::connect(&pool.node("gateway0").addr);
     elsewhere.expect("SET k new => +OK");
     thread::sleep(Duration::from_millis(1500));
-    pool.thaw(&name);
+    pool.thaw(&gateway.name);
 
     assert!(leavers.iter_mut().all(|wire| wire.reply().starts_with("-UNAVAILABLE")));
     assert_eq!(patient.reply(), "+PONG");
     elsewhere.expect("GET k => $3 new");
 }
 
-/// Returns the address of a gateway whose password is `sesame`, once it serves.
-fn spawn_with_password(pool: &mut Pool, timeout_ms: &str) -> String {
+/// Returns a gateway whose password is `sesame`, once it serves.
+fn spawn_with_password(pool: &mut Pool, transport: Transport, timeout_ms: &str) -> Gateway {
     let file = pool.path("password");
     fs::write(&file, "sesame").unwrap();
-    let address = spawn_gateway(pool, &["--password-file", &file, "--timeout-ms", timeout_ms]);
-    let mut wire = Wire::connect(&address);
+    let gateway = transport.spawn_gateway(pool, &["--password-file", &file, "--timeout-ms", timeout_ms]);
+    let mut wire = gateway.connect();
     wire.expect("AUTH sesame => +OK");
     eventually("the gateway serves", || wire.call("GET k") == "$-1");
-    address
+    gateway
 }
 
 fn send_and_leave(wire: &mut Wire, commands: &str) {
     wire.send(commands).unwrap();
-    wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    wire.0.get_mut().close_side();
 }
 
-#[test]
-fn a_paused_gateway_does_not_start_a_write_that_came_with_the_password() {
+fn a_paused_gateway_does_not_start_a_write_that_came_with_the_password(transport: Transport) {
     let mut pool = Pool::start(&[]);
-    let address = spawn_with_password(&mut pool, "3000");
-    let name = format!("gateway-{}", port(&address));
-    let mut in_lobby = Wire::connect(&address);
+    let gateway = spawn_with_password(&mut pool, transport, "3000");
+    let mut in_lobby = gateway.connect();
     in_lobby.expect("GET k => -NOAUTH ...");
+    let [leaver, patient] = [(); 2].map(|()| gateway.connect_when_frozen());
 
-    pool.freeze(&name);
-    let mut leavers = [in_lobby, Wire::connect(&address)];
+    pool.freeze(&gateway.name);
+    let mut leavers = [in_lobby, leaver()];
     leavers.iter_mut().for_each(|wire| send_and_leave(wire, "AUTH sesame\r\nSET k late\r\n"));
-    let mut patient = Wire::connect(&address);
+    let mut patient = patient();
     patient.send("AUTH sesame\r\nSET other 1\r\n").unwrap();
     thread::sleep(Duration::from_millis(3200));
-    pool.thaw(&name);
+    pool.thaw(&gateway.name);
 
     for wire in &mut leavers {
         assert_eq!(wire.reply(), "+OK");
@@ -121,16 +118,21 @@ fn a_paused_gateway_does_not_start_a_write_that_came_with_the_password() {
     assert!(!patient.call("SET other 1").contains("held up"), "a client that still waits is served");
 }
 
-#[test]
-fn a_write_that_is_held_up_in_the_lobby_is_not_started_once_its_client_has_left() {
+fn a_write_that_is_held_up_in_the_lobby_is_not_started_once_its_client_has_left(transport: Transport) {
     let mut pool = Pool::start(&[]);
-    let address = spawn_with_password(&mut pool, "200");
+    let gateway = spawn_with_password(&mut pool, transport, "200");
     // Each wrong password puts off the next check by 5 ms or more, so these take over three quarters of the timeout.
     const WRONG: usize = 31;
-    let mut wire = Wire::connect(&address);
+    let mut wire = gateway.connect();
     send_and_leave(&mut wire, &("AUTH wrong\r\n".repeat(WRONG) + "AUTH sesame\r\nSET k late\r\n"));
     (0..WRONG).for_each(|_| assert!(wire.reply().starts_with("-WRONGPASS")));
     assert_eq!(wire.reply(), "+OK");
     let reply = wire.reply();
     assert!(reply.contains("held up"), "a write started after its client had left: {reply}");
 }
+
+with_and_without_tls!(
+    a_paused_gateway_does_not_start_the_writes_of_clients_that_have_left,
+    a_paused_gateway_does_not_start_a_write_that_came_with_the_password,
+    a_write_that_is_held_up_in_the_lobby_is_not_started_once_its_client_has_left,
+);

@@ -1,14 +1,12 @@
 //! Clients that misbehave harm only themselves.
 
-use std::net::Shutdown;
-
+use super::transport::{Transport, with_and_without_tls};
 use super::{Wire, encode, port, spawn_gateway};
 use crate::common::{Pool, eventually, free_address, metric};
 
-#[test]
-fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection() {
-    let pool = Pool::start(&[]);
-    let address = pool.node("gateway0").addr;
+fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection(transport: Transport) {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let gateway = transport.spawn_gateway(&mut pool, &["--threads", "2"]);
     let cases = [
         ("*99999999999\r\n", "invalid multibulk length"),
         ("*1\r\n$99999999999\r\n", "invalid bulk length"),
@@ -17,7 +15,7 @@ fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection() {
         ("GET \"a\r\n", "unbalanced quotes in request"),
     ];
     for (count, (garbage, complaint)) in (1..).zip(cases) {
-        let mut wire = Wire::connect(&address);
+        let mut wire = gateway.connect();
         wire.send(&format!("INCR n\r\n{garbage}INCR n\r\n")).unwrap();
         assert_eq!(
             [wire.reply(), wire.reply()],
@@ -25,13 +23,13 @@ fn garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection() {
         );
         assert!(wire.is_closed());
     }
-    let mut browser = Wire::connect(&address);
+    let mut browser = gateway.connect();
     browser.send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nINCR n\r\n").unwrap();
     assert!(browser.is_closed());
 
-    let mut wire = Wire::connect(&address);
+    let mut wire = gateway.connect();
     wire.send(&(encode(&["no\r\n+OK"]) + "GET n\r\n")).unwrap();
-    wire.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    wire.0.get_mut().close_side();
     assert!(wire.reply().starts_with("-ERR unknown command"));
     assert_eq!(wire.reply(), "$1 5");
 }
@@ -103,3 +101,5 @@ fn connections_beyond_the_limit_are_refused_until_one_leaves() {
     drop(first);
     eventually("the next is let in", || admitted().is_some());
 }
+
+with_and_without_tls!(garbage_gets_an_error_after_the_earlier_replies_and_ends_the_connection,);

@@ -22,6 +22,7 @@ mod small_answers;
 mod stops;
 mod strangers;
 mod transactions;
+mod transport;
 mod whole_or_nothing;
 
 use testkit::redis::encode;

@@ -5,7 +5,8 @@ use std::process::Command;
 use rustix::process::Signal;
 use testkit::{Pool, Wire, eventually, finish, free_address, installed, is_running, metric, signal};
 
-use super::{port, spawn_gateway};
+use super::port;
+use super::transport::{Transport, with_and_without_tls};
 
 #[test]
 fn info_the_client_list_and_the_slow_log_cover_all_threads() {
@@ -89,14 +90,13 @@ fn redis_exporter_and_redis_cli_read_the_figures() {
     assert!(line.split(' ').next().unwrap().parse::<u64>().is_ok_and(|keys| keys > 0), "{line}");
 }
 
-#[test]
-fn a_gateway_that_is_stopped_answers_what_it_has_been_sent() {
+fn a_gateway_that_is_stopped_answers_what_it_has_been_sent(transport: Transport) {
     let mut pool = Pool::start(&[]);
-    let address = spawn_gateway(&mut pool, &["--timeout-ms", "60000", "--threads", "2"]);
-    let pid = pool.pid(&format!("gateway-{}", port(&address)));
-    let mut idle = Wire::connect(&address);
+    let gateway = transport.spawn_gateway(&mut pool, &["--timeout-ms", "60000", "--threads", "2"]);
+    let pid = pool.pid(&gateway.name);
+    let mut idle = gateway.connect();
     idle.expect("SET warm 1 => +OK");
-    let mut busy = Wire::connect(&address);
+    let mut busy = gateway.connect();
     busy.expect("SET warm 2 => +OK");
 
     let boxes = ["box0", "box1", "box2"];
@@ -104,10 +104,12 @@ fn a_gateway_that_is_stopped_answers_what_it_has_been_sent() {
     busy.send(&String::from_iter((0..300).map(|index| format!("INCR n{}\r\n", index % 2)))).unwrap();
     signal(pid, Signal::TERM);
     assert!(idle.is_closed());
-    assert!(std::net::TcpStream::connect(&address).is_err());
+    assert!(std::net::TcpStream::connect(&gateway.address).is_err());
     boxes.iter().for_each(|name| pool.thaw(name));
 
     (0..300).for_each(|index| assert_eq!(busy.reply(), format!(":{}", index / 2 + 1)));
     assert!(busy.is_closed());
     eventually("the gateway has ended", || !is_running(pid));
 }
+
+with_and_without_tls!(a_gateway_that_is_stopped_answers_what_it_has_been_sent,);

@@ -7,6 +7,7 @@ use testkit::redis::encode;
 use testkit::{Pool, Wire};
 
 use super::spawn_gateway;
+use super::transport::{Transport, with_and_without_tls};
 
 /// A gateway whose clients have 10 MiB, and 3 MiB of that for one backlog.
 fn small_gateway() -> (Pool, Wire) {
@@ -116,6 +117,22 @@ fn a_pipeline_runs_to_its_end_though_its_replies_draw_a_reset() {
     pool.thaw(&name);
     testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
 }
+
+/// The boxes are frozen so that the close is there before the first reply.
+fn a_pipeline_runs_to_its_end_though_its_client_has_left_before_the_first_write(transport: Transport) {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let gateway = transport.spawn_gateway(&mut pool, &["--timeout-ms", "60000"]);
+    let (mut wire, mut leaver) = (gateway.connect(), gateway.connect());
+    wire.expect("GET b => $-1");
+    ["box0", "box1", "box2"].iter().for_each(|name| pool.freeze(name));
+    leaver.expect("PING => +PONG");
+    leaver.send(&"INCR a\r\nINCR b\r\n".repeat(150)).unwrap();
+    drop(leaver);
+    ["box0", "box1", "box2"].iter().for_each(|name| pool.thaw(name));
+    testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
+}
+
+with_and_without_tls!(a_pipeline_runs_to_its_end_though_its_client_has_left_before_the_first_write);
 
 /// At the pace for clients that can wait, this takes 48 s.
 fn send_far_ahead(greeting: &str) {
