@@ -12,7 +12,7 @@
 //! A witness-only box has no notch and no label, and nothing beyond.
 
 use fabric::FORMAT_VERSION;
-use protocol::{BoxId, BoxSet, Term};
+use protocol::{BoxId, BoxSet, History, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
@@ -59,7 +59,7 @@ impl Label {
     /// What counts of this second copy, if it was written after the `first`. Its write may never have ended, so it
     /// does not vouch for its boot.
     pub fn overrule(self, first: &Label) -> Option<Label> {
-        let age = |label: &Label| (label.promised, label.map.term, label.map.version);
+        let age = |label: &Label| (label.map.history, label.promised, label.map.term, label.map.version);
         let is_later = self.map.geometry.pool() == first.map.geometry.pool() && age(&self) > age(first);
         is_later.then_some(Label { boot: first.boot, ..self })
     }
@@ -95,6 +95,7 @@ impl LabelError {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nameplate {
     pub pool: PoolId,
+    pub history: History,
     pub box_id: BoxId,
     /// The leader's term, and a count within it. While they rise, that leader is at work.
     pub heartbeat: (Term, u64),
@@ -124,6 +125,7 @@ impl Nameplate {
         let moved_in = map.replicas_on(box_id).filter(|(.., site)| site.has_moved()).count();
         Nameplate {
             pool: map.pool(),
+            history: map.history,
             box_id,
             heartbeat,
             map: map.version,

@@ -5,7 +5,7 @@ use std::fmt;
 
 use fabric::{BootId, Greeting};
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
-use protocol::{Floor, Generation, Lineage, Term, Timeline, Voters, Witnesses};
+use protocol::{Floor, Generation, History, Lineage, Term, Timeline, Voters, Witnesses};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::deed::Deed;
@@ -26,6 +26,7 @@ pub struct Map {
     /// The term that made this map.
     pub term: Term,
     pub version: MapVersion,
+    pub history: History,
     pub geometry: Geometry,
     pub boxes: Vec<Option<Member>>,
     /// This map is agreed once a majority of these holds it.

@@ -4,7 +4,7 @@
 //! notch, note     page 32 | count 12 | checksum 19 | one 1
 //! ```
 
-use protocol::{BOXES_MAX, BoxId, Notch};
+use protocol::{BOXES_MAX, BoxId, History, Notch};
 
 use crate::bits::{bits, checksum_words};
 use crate::geometry::PoolId;
@@ -14,6 +14,7 @@ use crate::map::{Map, MapVersion};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Series {
     pub pool: PoolId,
+    pub history: History,
     pub box_id: BoxId,
     /// The map that began it.
     pub since: MapVersion,
@@ -21,7 +22,7 @@ pub struct Series {
 
 impl Map {
     pub fn series(&self, box_id: BoxId) -> Option<Series> {
-        Some(Series { pool: self.pool(), box_id, since: self.member(box_id)?.series })
+        Some(Series { pool: self.pool(), history: self.history, box_id, since: self.member(box_id)?.series })
     }
 }
 
@@ -38,7 +39,8 @@ impl Series {
     /// The word that `keeper` has for a notch. That is the box itself, or a witness.
     pub fn word(self, keeper: BoxId, notch: Notch) -> u64 {
         let fields = u64::from(notch.page) << 12 | u64::from(notch.count);
-        let sum = checksum_words(self.pool.0, [fields, self.box_id.0.into(), keeper.0.into(), self.since.0]);
+        let covered = [fields, self.box_id.0.into(), keeper.0.into(), self.since.0, self.history.to_word()];
+        let sum = checksum_words(self.pool.0, covered);
         fields << 20 | bits(sum, 0, 20) | 1
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fabric::{Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, LabelError, Map, Nameplate, Term, WitnessBox};
-use protocol::{Disk, Roll};
+use protocol::{Disk, Kin, Roll};
 
 use crate::disowned;
 use crate::examine::examine;
@@ -15,6 +15,10 @@ use crate::session::{Identity, Session};
 
 pub const STRANGER: &str =
     "its region is another box's, too small, or in another release's format; restart it on the right file";
+
+const NO_LABEL_OF_THE_HISTORY: &str = "a restore has given up every map that the boxes in reach have. Start them on \
+    the disks that they have had since. If they have been put back to a copy on purpose, or if that command was cut short, \
+    run `ppool restore`";
 
 /// A box that has answered.
 pub trait Answer {
@@ -48,11 +52,11 @@ impl Answer for Session {
     }
 }
 
-/// Of the pool that most labels belong to. Another pool's terms say nothing of this one's.
-fn newest(answers: &[impl Answer]) -> Option<&Map> {
+/// Of the pool that most labels belong to, and of its latest history. No other's terms say anything of these.
+pub fn newest(answers: &[impl Answer]) -> Option<&Map> {
     let maps = || answers.iter().flat_map(|answer| &answer.identity().label).map(|label| &label.map);
     let pool = maps().max_by_key(|map| maps().filter(|other| other.pool() == map.pool()).count())?.pool();
-    let newest = maps().filter(|map| map.pool() == pool).max_by_key(|map| map.to_ballot())?;
+    let newest = maps().filter(|map| map.pool() == pool).max_by_key(|map| (map.history, map.to_ballot()))?;
     disowned::running_beside(newest, answers.iter().map(Answer::identity)).or(Some(newest))
 }
 
@@ -74,6 +78,7 @@ pub async fn gather<A: Answer>(mut wanted: BTreeSet<String>, ask: impl AsyncFn(&
 pub fn belongs(answer: &mut impl Answer, box_id: BoxId, map: &Map) -> bool {
     let address = answer.address().to_string();
     let found = answer.identity_mut();
+    found.forget_what_is_abandoned(map);
     let fits = match map.member(box_id) {
         Some(_) => map.geometry.plan(found.greeting.region_bytes).is_some(),
         None => found.greeting.region_bytes >= WitnessBox::REGION_BYTES_MIN,
@@ -119,6 +124,9 @@ impl<A: Answer> Canvass<A> {
         patience: Duration,
     ) -> Result<Canvass<A>, &'static str> {
         let map = newest(&answers).ok_or_else(|| why_no_map(&answers))?.clone();
+        if answers.iter().any(|it| it.identity().kin_of(&map) == Kin::Later) {
+            return Err(NO_LABEL_OF_THE_HISTORY);
+        }
         let mut ours = Vec::new();
         let mut strangers = Vec::new();
         for mut answer in answers {
@@ -177,7 +185,15 @@ impl<A: Answer> Canvass<A> {
         let passed = Vec::from_iter(passed.map(|it| it.0));
         let describe = |box_id| {
             let address = &self.map.member(box_id)?.address;
-            let flaw = match self.members.iter().find(|answered| answered.0 == box_id).map(|it| it.1) {
+            let answered = self.members.iter().find(|answered| answered.0 == box_id);
+            let kin = answered.map_or(Kin::Own, |it| it.2.identity().kin);
+            let flaw = match answered.map(|it| it.1) {
+                _ if kin == Kin::Abandoned => {
+                    "runs on a disk that a restore has given up, which counts as empty"
+                }
+                _ if kin == Kin::HalfStamped => {
+                    "waits for a `ppool restore` that was cut short; run that again"
+                }
                 Some(Disk::Fresh | Disk::Restarted) if passed.contains(&box_id) => return None,
                 Some(Disk::Fresh | Disk::Restarted) => {
                     "may have an old disk, for too few of its witnesses answer"

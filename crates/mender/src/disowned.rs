@@ -22,8 +22,10 @@ pub fn running_beside<'a>(newest: &Map, found: impl Iterator<Item = &'a Identity
             || it.label.as_ref().is_ok_and(|label| !floor.may_follow(label.map.highest_floor()))
     };
     let apart = found.filter(|it| has_gone_on(it) && it.is_disowned_by(newest));
-    let labels: Vec<&Label> =
-        apart.flat_map(|it| &it.label).filter(|it| it.map.pool() == newest.pool()).collect();
+    let labels: Vec<&Label> = apart
+        .flat_map(|it| &it.label)
+        .filter(|it| (it.map.pool(), it.map.history) == (newest.pool(), newest.history))
+        .collect();
     let map = labels.iter().map(|label| &label.map).max_by_key(|map| map.to_ballot())?;
     map.voters.is_majority(labels.iter().map(|label| label.box_id).collect()).then_some(map)
 }

@@ -23,6 +23,7 @@ pub async fn examine(
     let member = map.member(box_id).expect("it is a member");
     let on_somebodys_word = Verdict::Passed(Pass::at(Notch::default()));
     let verdict = match &found.nameplate {
+        _ if found.is_abandoned() => Verdict::NoNotch,
         Some(nameplate) if nameplate.series < member.formatted => Verdict::Failed,
         None if found.label.is_err() && found.is_trusted(member) => Verdict::NoNotch,
         _ if found.is_trusted(member) => on_somebodys_word,

@@ -109,8 +109,7 @@ pub async fn search(
     box_id: BoxId,
     session: &Session,
 ) -> Result<Traces, Setback> {
-    let mut traces =
-        Traces { box_id, box_level: 0, is_illegible: false, has_lost_level: false, levels: Vec::new() };
+    let mut traces = Traces::none(box_id);
     let in_doubt =
         Vec::from_iter(map.replicas_on(box_id).filter(|&(id, ..)| !map.partition(id).unsearched.is_empty()));
     if in_doubt.is_empty() {
@@ -190,6 +189,10 @@ pub async fn search_for_a_turn(
 }
 
 impl Traces {
+    pub fn none(box_id: BoxId) -> Traces {
+        Traces { box_id, box_level: 0, is_illegible: false, has_lost_level: false, levels: Vec::new() }
+    }
+
     /// A box that has been searched already, and has no slots for the buckets that this one has shown. A forgotten map
     /// has moved the replica off it, so the two must not serve together.
     pub fn conflict(&self, map: &Map) -> Option<BoxId> {

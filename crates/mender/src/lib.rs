@@ -27,6 +27,7 @@
 //!
 //! They share the operator's `cap`. The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
+mod abandoned;
 mod absence;
 mod activate;
 pub mod admin;

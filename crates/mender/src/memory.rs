@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fabric::{BootId, Time};
 use layout::{Map, MapVersion, PoolId};
+use protocol::History;
 
 use crate::absence::{Absence, Attempt};
 use crate::config::Report;
@@ -14,6 +15,7 @@ use crate::config::Report;
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Memo {
     pool: PoolId,
+    history: History,
     addresses: Vec<String>,
     voters: Vec<String>,
     /// Of the latest map that is known to have been agreed.
@@ -45,10 +47,14 @@ impl Memory {
         if known.is_empty() { self.seeds.borrow().clone() } else { known.clone() }
     }
 
-    /// The latest map of this pool that is known to have been agreed.
-    pub fn agreed(&self, pool: PoolId) -> MapVersion {
+    /// The latest map that is known to have been agreed in the pool and the history of `map`. `None` if a restore is known
+    /// to have given that history up.
+    pub fn agreed(&self, map: &Map) -> Option<MapVersion> {
         let memo = self.memo.borrow();
-        if memo.pool == pool { memo.version } else { MapVersion::default() }
+        if memo.pool != map.pool() || memo.history < map.history {
+            return Some(MapVersion::default());
+        }
+        (memo.history == map.history).then_some(memo.version)
     }
 
     /// Whether that map has no box which `map` lacks.
@@ -60,14 +66,23 @@ impl Memory {
     pub fn note_down(&self, map: &Map) -> Vec<u8> {
         let addresses = map.addresses().map(|(_, address)| address.clone()).collect();
         let voters = map.voters.all().iter().filter_map(|it| Some(map.member(it)?.address.clone())).collect();
-        self.memo.replace(Memo { pool: map.pool(), addresses, voters, version: map.version });
+        self.memo.replace(Memo {
+            pool: map.pool(),
+            history: map.history,
+            addresses,
+            voters,
+            version: map.version,
+        });
         layout::seal(&*self.memo.borrow())
     }
 
     /// Takes in what the catalog has kept, which may be older than what this mender knows.
     pub fn recall(&self, sealed: &[u8]) {
         let Some(mut memo) = layout::unseal::<Memo>(sealed) else { return };
-        memo.version = memo.version.max(self.agreed(memo.pool));
+        let known = self.memo.take();
+        if known.pool == memo.pool {
+            (memo.history, memo.version) = (memo.history, memo.version).max((known.history, known.version));
+        }
         self.memo.replace(memo);
     }
 

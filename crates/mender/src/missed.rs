@@ -2,16 +2,12 @@
 
 use layout::{Map, MapVersion, TRUST_MAPS_LEAP};
 
+use crate::abandoned::IF_RESTORED;
 use crate::canvass::Canvass;
 use crate::forgotten::{self, TRUST_GENERATIONS_LEAP};
 use crate::memory::Memory;
 use crate::session::Session;
 use crate::setback::Setback;
-
-/// `status` cannot say this, because it does not see the catalog.
-pub const IF_RESTORED: &str = "If all boxes have been put back to an earlier copy on purpose, put back or empty the \
-    witness-only boxes too, stop or empty every box that was not put back, \
-    stop the menders, delete their catalog, and start them again. Otherwise see `ppool status`";
 
 /// What an election may have missed, because it counts a disk on an operator's word.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +32,13 @@ impl Missed {
         let has_trusted = members
             .iter()
             .any(|(box_id, _, it)| map.member(*box_id).is_some_and(|member| it.found.is_trusted(member)));
-        let agreed = memory.agreed(map.pool());
+        let Some(agreed) = memory.agreed(map) else {
+            let why = "a restore has given up the disks of the boxes that answer. Start them on those that they have had since";
+            return Err(Setback::NoElection(format!(
+                "{why}. {IF_RESTORED}. If you just have, an earlier restore went by a clock that was ahead: stop the menders, \
+                 delete their catalog, and restart every node but the boxes"
+            )));
+        };
         if has_trusted {
             let may_have_moved = map.members().count() > 3 || !memory.knows_only_boxes_of(map);
             return Ok(if agreed == map.version {

@@ -97,8 +97,11 @@ impl Worker {
     /// The node that runs this thread's steps, once it has taken an agreed map.
     pub(crate) fn node_with(&self, map: Map) -> Rc<Node> {
         let mut node = self.node.borrow_mut();
-        // A node is bound to one pool, and the boxes may have been emptied and formatted anew.
-        if let Some(old) = node.take_if(|node| node.map().pool() != map.pool()) {
+        // A node is bound to one pool, and the boxes may have been emptied and formatted anew. A restore may have
+        // set the versions back.
+        if let Some(old) =
+            node.take_if(|node| (node.map().pool(), node.map().history) != (map.pool(), map.history))
+        {
             old.close();
         }
         let start = || replica::start(self.host.clone(), self.config.timing.clone(), map.clone());

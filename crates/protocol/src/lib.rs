@@ -20,8 +20,8 @@
 //! 11. [`evidence`] and [`note`]: what a step owes for doing without a replica.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
-//! has gone back to an image, and [`belief`] says when that stands in for catching up. [`lineage`] tells a disk that a
-//! restore has left out.
+//! has gone back to an image, and [`belief`] says when that stands in for catching up. [`history`] tells a disk that a
+//! restore has given up, and [`lineage`] does what can be done where nobody has told the pool.
 //!
 //! # Why no acknowledged write is lost
 //!
@@ -52,6 +52,7 @@ pub mod evidence;
 pub mod floor;
 pub mod group;
 pub mod growth;
+pub mod history;
 pub mod lineage;
 pub mod membership;
 pub mod note;
@@ -72,6 +73,7 @@ pub use evidence::{Lack, Notes};
 pub use floor::{Floor, Timeline};
 pub use group::Group;
 pub use growth::{Frozen, Growth, Taken};
+pub use history::{History, Kin, Restore, Stamps};
 pub use lineage::Lineage;
 pub use membership::{Membership, Move, Ruling, Status};
 pub use note::{Initials, Name, Note, Objection};

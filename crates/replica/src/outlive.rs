@@ -19,6 +19,10 @@ pub async fn plead(node: &Node, link: &Link, shown: &Map) -> Result<(), Broken> 
             node.estranged.borrow_mut().extend(here.and_then(|(_, member)| own.find(&member.address)));
             return Ok(());
         }
+        _ if shown.history < own.history => {
+            tracing::warn!("a box is open on a disk that a restore has given up, and is not used");
+            return Ok(());
+        }
         _ if shown.version <= own.version => own.version.0,
         Some(floor) => floor,
         None => return Ok(()),

@@ -77,7 +77,12 @@ fn the_label_of_the_largest_pool_fits() {
 
 #[test]
 fn each_box_has_a_place_of_its_own_for_its_note() {
-    let series = |box_id| Series { pool: layout::PoolId(1), box_id, since: MapVersion(2) };
+    let series = |box_id| Series {
+        pool: layout::PoolId(1),
+        history: Default::default(),
+        box_id,
+        since: MapVersion(2),
+    };
     let addresses = Vec::from_iter(BoxId::all().map(|box_id| series(box_id).note_address()));
     assert!(addresses.is_sorted_by(|one, next| one + 8 <= *next));
     assert!(addresses.iter().all(|address| Series::NOTES.contains(&(address + 7))));
@@ -86,7 +91,12 @@ fn each_box_has_a_place_of_its_own_for_its_note() {
 
 #[test]
 fn a_flipped_notch_is_put_right_and_a_flipped_note_is_not_believed() {
-    let series = Series { pool: layout::PoolId(1), box_id: BoxId(3), since: MapVersion(2) };
+    let series = Series {
+        pool: layout::PoolId(1),
+        history: Default::default(),
+        box_id: BoxId(3),
+        since: MapVersion(2),
+    };
     let (notch, witness) = (protocol::Notch { page: 77, count: 4095 }, BoxId(4));
     let (own, note) = (series.word(series.box_id, notch), series.word(witness, notch));
     assert_eq!([series.notch(own), series.note(witness, note)], [Some(notch); 2]);
@@ -96,15 +106,21 @@ fn a_flipped_notch_is_put_right_and_a_flipped_note_is_not_believed() {
 }
 
 #[test]
-fn a_note_counts_only_for_its_own_pool_box_series_and_witness() {
-    let series = Series { pool: layout::PoolId(1), box_id: BoxId(3), since: MapVersion(2) };
+fn a_note_counts_only_for_its_own_pool_history_box_series_and_witness() {
+    let series = Series {
+        pool: layout::PoolId(1),
+        history: Default::default(),
+        box_id: BoxId(3),
+        since: MapVersion(2),
+    };
     let note = series.word(BoxId(4), protocol::Notch { page: 77, count: 5 });
     let others = [
         Series { pool: layout::PoolId(2), ..series },
+        Series { history: protocol::History::after([], 3, 4), ..series },
         Series { box_id: BoxId(2), ..series },
         Series { since: MapVersion(3), ..series },
     ];
-    assert_eq!(others.map(|other| other.note(BoxId(4), note)), [None; 3]);
+    assert_eq!(others.map(|other| other.note(BoxId(4), note)), [None; 4]);
     assert_eq!(series.note(BoxId(5), note), None);
 }
 

@@ -197,6 +197,7 @@ pub fn label() -> Label {
     let map = Map {
         term: Term(7),
         version: MapVersion(8),
+        history: protocol::History::after([], 3, 4),
         geometry: GEOMETRY,
         boxes: vec![Some(member(1)), None, Some(member(2)), Some(member(3))],
         timeline: protocol::Timeline(5),
@@ -214,6 +215,7 @@ pub fn nameplate() -> Nameplate {
     Nameplate {
         moved_in: 0,
         pool: layout::PoolId(u64::MAX),
+        history: protocol::History::after([], u64::MAX, u64::MAX),
         box_id: BoxId(127),
         heartbeat: (Term(u64::MAX), u64::MAX),
         map: MapVersion(u64::MAX),

@@ -59,7 +59,7 @@ fn holds_up_election(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
 fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<(String, &'static str)> {
     let (map, third) = (&canvass.map, "their third box");
     let member = map.member(box_id)?;
-    Some(match found(canvass, box_id)?.examined.verdict {
+    Some(match found(canvass, box_id).filter(|it| !it.is_abandoned())?.examined.verdict {
         Verdict::Failed => ("has an old disk: it lacks a change that it had flushed".into(), third),
         Verdict::NoNotch => ("may have an old disk: its rollback counter is damaged".into(), third),
         Verdict::Unknown if !member.witnesses.is_new() => {
@@ -120,6 +120,9 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
     let box_id = canvass.map.find(address).ok_or_else(|| refuse("the pool has no box at that address"))?;
     let member = canvass.map.member(box_id).expect("it has been found");
     let examined = found(&canvass, box_id).ok_or_else(|| refuse("that box does not answer"))?;
+    if examined.is_abandoned() {
+        return Err(refuse("a restore has given that disk up, so it counts as empty"));
+    }
     // A third box may look well from here, and be of no use to the mender.
     let is_in_doubt = member.is_superseded || examined.examined.verdict == Verdict::Unknown;
     if !is_in_doubt && !is_needed(&canvass, box_id) {

@@ -13,7 +13,7 @@ use fabric::Host;
 use futures::future::{join_all, try_join_all};
 use layout::{BoxId, Map, PartitionId};
 use meta::sweep::array_table;
-use protocol::{BoxSet, Disk, Replica};
+use protocol::{BoxSet, Disk, Kin, Replica};
 
 use super::common::{Error, patiently};
 use crate::canvass::Canvass;
@@ -38,7 +38,8 @@ pub struct Evidence<'a> {
 impl Evidence<'_> {
     fn sessions(&self) -> impl Iterator<Item = (Option<BoxId>, &Session)> {
         let members = self.canvass.members.iter().map(|(box_id, _, session)| (Some(*box_id), session));
-        members.chain(self.outsiders.iter().map(|session| (None, session)))
+        let all = members.chain(self.outsiders.iter().map(|session| (None, session)));
+        all.filter(|(_, it)| !it.found.is_abandoned() && it.found.kin_of(&self.canvass.map) != Kin::Abandoned)
     }
 
     fn is_given_up(&self, address: &str) -> bool {

@@ -74,6 +74,7 @@ pub async fn init_with(
     let mut map = Map {
         term: Term(1),
         version: MapVersion(1),
+        history: Default::default(),
         geometry,
         boxes: members,
         voters,

@@ -232,9 +232,9 @@ async fn witness_status(
             // The mender gives no notes to a region that it has not named.
             let found = host.unless_silent(&link, PATIENCE, visit(host, &link, Identity::read(&link))).await;
             let is_named = match found {
-                Some(Ok(found)) => {
-                    found.nameplate.is_some_and(|it| (it.pool, it.box_id) == (map.pool(), box_id))
-                }
+                Some(Ok(found)) => found
+                    .nameplate
+                    .is_some_and(|it| (it.pool, it.history, it.box_id) == (map.pool(), map.history, box_id)),
                 found => matches!(found, Some(Err(Error::Refused(_)))),
             };
             if is_named { BoxState::Up } else { BoxState::Blank }
