@@ -16,7 +16,7 @@ use crate::session::{Identity, Session};
 pub const STRANGER: &str =
     "its region is another box's, too small, or in another release's format; restart it on the right file";
 
-const NO_LABEL_OF_THE_HISTORY: &str = "a restore has given up every map that the boxes in reach have. Start them on \
+pub const NO_LABEL_OF_THE_HISTORY: &str = "a restore has given up every map that the boxes in reach have. Start them on \
     the disks that they have had since. If they have been put back to a copy on purpose, or if that command was cut short, \
     run `ppool restore`";
 

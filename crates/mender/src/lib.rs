@@ -170,8 +170,11 @@ impl Mender {
                     // A standby may reach boxes that this mender does not. If there is none, it soon leads again.
                     self.catalog.resign();
                 }
-                if matches!(setback, Setback::Deposed) {
-                    self.wait_for_rival().await;
+                match setback {
+                    Setback::Deposed => self.wait_for_rival().await,
+                    // An operator's `restore` may be at work, and each election takes its sessions.
+                    Setback::Outdated(_) => self.host.sleep(self.config.patience).await,
+                    _ => {}
                 }
                 self.host.sleep(self.host.jitter(self.config.round_every)).await;
             }

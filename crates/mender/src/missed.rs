@@ -34,7 +34,7 @@ impl Missed {
             .any(|(box_id, _, it)| map.member(*box_id).is_some_and(|member| it.found.is_trusted(member)));
         let Some(agreed) = memory.agreed(map) else {
             let why = "a restore has given up the disks of the boxes that answer. Start them on those that they have had since";
-            return Err(Setback::NoElection(format!(
+            return Err(Setback::Outdated(format!(
                 "{why}. {IF_RESTORED}. If you just have, an earlier restore went by a clock that was ahead: stop the menders, \
                  delete their catalog, and restart every node but the boxes"
             )));
@@ -51,7 +51,7 @@ impl Missed {
             return Ok(Missed::Nothing);
         }
         let why = "the boxes that answer know only of a map that has been replaced. Start the others";
-        Err(Setback::NoElection(format!("{why}. {IF_RESTORED}")))
+        Err(Setback::Outdated(format!("{why}. {IF_RESTORED}")))
     }
 
     /// Puts the first map of the term beyond them.

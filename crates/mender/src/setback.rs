@@ -6,6 +6,9 @@ pub enum Setback {
     NoMajority(&'static str),
     #[error("no mender can be elected: {0}")]
     NoElection(String),
+    /// The boxes in reach have only maps that are known to have been replaced.
+    #[error("no mender can be elected: {0}")]
+    Outdated(String),
     #[error(
         "another mender has taken the boxes, and this one stands by while it is at work; if they have different catalogs, stop one"
     )]

@@ -44,6 +44,8 @@ pub mod evidence;
 pub mod growth;
 pub mod guard;
 mod hearing;
+#[cfg(test)]
+mod history;
 mod leader;
 mod ledger;
 #[cfg(test)]

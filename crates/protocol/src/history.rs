@@ -17,7 +17,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The pool's life from one restore to the next. The default is that of a pool which has had none.
+/// The pool's life from one restore to the next. The default is the [first](History::FIRST).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct History {
     began_ms: u64,
@@ -25,6 +25,9 @@ pub struct History {
 }
 
 impl History {
+    /// That of a pool which has had no restore.
+    pub const FIRST: History = History { began_ms: 0, random: 0 };
+
     /// One that begins at this time, and is later than those of all `disks`.
     pub fn after(disks: impl IntoIterator<Item = Stamps>, unix_ms: u64, random: u64) -> History {
         let latest = History::latest(disks).unwrap_or_default();
@@ -83,7 +86,7 @@ impl Stamps {
 
     /// Without the stamp of a command that has labelled no disk, if the latest label is of this `history`. Nothing has
     /// served under that stamp, so the disk is what it was before.
-    pub fn before_any_attempt(self, history: History) -> Stamps {
+    fn before_any_attempt(self, history: History) -> Stamps {
         match self.label {
             Some(label) if label == history => Stamps { nameplate: self.nameplate.min(self.label), ..self },
             _ => self,
@@ -98,8 +101,8 @@ pub enum Restore {
     Finish(History),
     /// Stamp a new history on all nameplates, and then on the labels. Its map follows the newest of this one.
     Begin(History),
-    /// The disks are not of one copy. The latest label has this history.
-    Refuse(History),
+    /// The disks are not of one copy.
+    Refuse,
 }
 
 impl Restore {
@@ -108,7 +111,7 @@ impl Restore {
         let history = kept.clone().filter_map(|it| it.label).max()?;
         let any_is = |kin| kept.clone().any(|it| it.before_any_attempt(history).kin(history) == kin);
         Some(if any_is(Kin::Abandoned) || any_is(Kin::Later) {
-            Restore::Refuse(history)
+            Restore::Refuse
         } else if any_is(Kin::HalfStamped) {
             Restore::Finish(history)
         } else {

@@ -48,7 +48,42 @@ fn replace_mender_and_catalog(pool: &Rc<Pool>) {
     pool.start(Role::Mender);
 }
 
-/// Follows the manual. The boxes come back one after another.
+/// Follows the manual, but may leave the mender running, and may cut the command short a few times.
+pub async fn restore_by_command(
+    pool: &Rc<Pool>,
+    images: &Images,
+    lost: &[&Rc<ModelBox>],
+) -> Result<(), String> {
+    let (world, dice) = (&pool.world, &pool.world.dice);
+    world.note(format_args!("=== all boxes are restored, and the command is run"));
+    let stops_mender = dice.one_in(2);
+    pool.with_role(Role::Mender).iter().filter(|_| stops_mender).for_each(|node| pool.kill(node));
+    put_all_back(pool, images, lost);
+    for _ in 0..dice.pick(&[0, 0, 1, 3]) {
+        pool.operator().timeout(dice.any_scale(ms(40)), stamp(pool, lost)).await;
+    }
+    stamp(pool, lost).await?;
+    stops_mender.then(|| pool.start(Role::Mender));
+    Ok(())
+}
+
+/// Starts every box on its image. The `lost` ones stay down, and keep their disks.
+pub fn put_all_back(pool: &Pool, images: &Images, lost: &[&Rc<ModelBox>]) {
+    lost.iter().for_each(|model| model.lose_power(&pool.world));
+    let is_kept = |(model, _): &(&Rc<ModelBox>, _)| !lost.iter().any(|it| Rc::ptr_eq(it, model));
+    for (model, image) in all_boxes(pool).zip(images).filter(is_kept) {
+        put_back(pool, model, image);
+        model.boot(&pool.world);
+    }
+}
+
+/// Runs `ppool restore`.
+pub async fn stamp(pool: &Pool, lost: &[&Rc<ModelBox>]) -> Result<(), String> {
+    let lost = Vec::from_iter(lost.iter().map(|model| model.address.clone()));
+    said(admin::restore(pool.operator(), &pool.addresses(), &lost).await).map(drop)
+}
+
+/// Nobody tells the pool, and the catalog is deleted. The boxes come back one after another.
 pub async fn restore(pool: &Rc<Pool>, images: &Images) {
     restore_with_gaps(pool, images, ms(pool.world.dice.pick(&[0, 0, 200]))).await
 }
@@ -128,7 +163,18 @@ async fn by_restore(pool: &Rc<Pool>, record: &Record) -> Result<(), String> {
     await_a_swap(pool, &trap).await;
     pause_some_servers(pool);
     record.note_fork();
-    restore(pool, &images).await;
+    if pool.world.dice.one_in(3) {
+        restore(pool, &images).await;
+    } else {
+        let lost = Vec::from_iter(pool.network.boxes.get(world.dice.below(6)));
+        restore_by_command(pool, &images, &lost).await?;
+        pool.count("histories stamped", 1);
+        for model in lost {
+            world.sleep(world.dice.any_scale(ms(3000))).await;
+            model.boot(world);
+            pool.count("abandoned disks brought back", 1);
+        }
+    }
     pool.eventually(RECOVERY_LIMIT, async || has_let_in(pool, &pool.network.boxes)).await
 }
 

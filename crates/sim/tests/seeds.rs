@@ -25,6 +25,7 @@ fn nothing_from_before_a_restore_or_a_trusted_disk_is_believed_after_it() {
     for what in ["forks by a restore", "forks by trust-disk", "writes in flight at a fork"] {
         assert!(findings.seeds_with[what] > 40, "only {} seeds have {what}", findings.seeds_with[what]);
     }
+    assert!(findings.seeds_with["abandoned disks brought back"] > 10);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use replica::board;
 use super::common::{Error, PATIENCE, claim, patiently};
 use super::evidence::Evidence;
 use super::recruit::Recruit;
+use crate::abandoned::IF_RESTORED;
 use crate::canvass::{self, Answer, Canvass};
 use crate::forgotten::{self, GENERATIONS_LEAP};
 use crate::search::Searcher;
@@ -94,7 +95,7 @@ fn is_deadlocked(canvass: &Canvass<impl Answer>) -> bool {
 
 /// The boxes that a new map is made from. The operator's word stands in for a notch that is damaged. But a box
 /// that has no replica is left out, for it may have lost its notch to a format that was cut short.
-fn vouched_for<A>(canvass: &Canvass<A>) -> impl Iterator<Item = &(BoxId, Disk, A)> {
+pub(super) fn vouched_for<A>(canvass: &Canvass<A>) -> impl Iterator<Item = &(BoxId, Disk, A)> {
     canvass.members.iter().filter(|&&(box_id, disk, _)| {
         disk.is_believed() || (disk == Disk::Unnotched && canvass.map.replicas_on(box_id).next().is_some())
     })
@@ -112,11 +113,14 @@ fn explain(canvass: &Canvass<Glance>) -> String {
         "no mender can be elected, because too few of the boxes that vote on the map count:".to_string();
     text.extend(canvass.flaws().iter().map(|flaw| format!("\n  {flaw}")));
     text += "\nStart those boxes on their right disks.";
+    if canvass.members.iter().any(|it| it.1 == Disk::Old || it.2.identity.is_abandoned()) {
+        text += &format!(" {IF_RESTORED}.");
+    }
     if rescuers(canvass, None).is_some() {
-        text += " If that cannot be done, `ppool recover-map` makes a new map from what is left.";
-    } else if canvass.members.iter().filter(|it| it.1 == Disk::Old).count() > 1 {
-        text += " If they were restored on purpose, stop each box that was not.";
-    } else if vouched_for(canvass).next().is_some() {
+        text += " If the right disks are gone, `ppool recover-map` makes a new map from what is left.";
+    } else if vouched_for(canvass).next().is_some()
+        && canvass.members.iter().filter(|it| it.1 == Disk::Old).count() <= 1
+    {
         text += &format!(" If those are lost for good, {WITH_ONE_DISK}.");
     }
     text

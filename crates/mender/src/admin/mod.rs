@@ -15,6 +15,7 @@ mod jobs;
 mod recruit;
 mod remnants;
 mod request;
+mod restore;
 mod salvage;
 mod service;
 mod status;
@@ -33,6 +34,7 @@ pub use init::{init, init_with};
 pub use jobs::{JobKind, JobStatus};
 pub use remnants::give_up;
 pub use request::request;
+pub use restore::{Restored, restore};
 pub use salvage::salvage;
 pub use status::{BoxState, BoxStatus, Status, WitnessStatus, status};
 

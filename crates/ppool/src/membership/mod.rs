@@ -7,6 +7,7 @@ mod disks;
 mod init;
 mod names;
 mod recover;
+mod restore;
 mod secret;
 
 pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
@@ -15,4 +16,5 @@ pub use self::init::{
     BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, WITNESS_ADVICE, init, wait_for_boxes, write_pool_file,
 };
 pub use self::recover::{RecoverArgs, recover_map};
+pub use self::restore::{RestoreArgs, restore};
 pub use self::secret::{SecretArgs, change_secret};

@@ -20,6 +20,7 @@ mod format;
 mod gateway;
 mod growth;
 mod health;
+mod histories;
 mod init;
 mod leases;
 mod library;

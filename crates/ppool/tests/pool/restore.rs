@@ -1,4 +1,4 @@
-//! All boxes are put back to an earlier copy, as docs/operations.md says.
+//! All boxes are put back to an earlier copy, and nobody runs `ppool restore`. `histories` has the command.
 
 use std::fs;
 

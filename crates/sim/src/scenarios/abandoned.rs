@@ -1,4 +1,4 @@
-//! A disk comes back from a future that a restore, or `recover-map`, has given up.
+//! A disk comes back from a future that a restore, or `recover-map`, has given up. Nobody runs `ppool restore`.
 
 use bytes::Bytes;
 use client::{Error, Server};
@@ -14,7 +14,7 @@ fn seats() -> impl Iterator<Item = String> {
     (0..16).map(|number| format!("seat {number}"))
 }
 
-async fn write_all(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
+pub async fn write_all(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
     for seat in seats() {
         pool.eventually(ms(10_000), async || said(server.put(seat.clone(), value).await)).await?;
     }
@@ -26,7 +26,7 @@ async fn read_all(server: &Server) -> Vec<Result<Option<Bytes>, Error>> {
     found.into_iter().map(|item| Ok(item?.map(|it| it.value))).collect()
 }
 
-async fn all_are(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
+pub async fn all_are(pool: &Pool, server: &Server, value: &'static str) -> Result<(), String> {
     let look = async || {
         let found = read_all(server).await;
         require(found.iter().all(|it| *it == Ok(Some(value.into()))), &format!("gets end as {found:?}"))
@@ -35,7 +35,7 @@ async fn all_are(pool: &Pool, server: &Server, value: &'static str) -> Result<()
 }
 
 /// Gets may be refused.
-async fn none_but(server: &Server, value: &'static str) -> Result<(), String> {
+pub async fn none_but(server: &Server, value: &'static str) -> Result<(), String> {
     let found = read_all(server).await;
     require(
         found.iter().flatten().all(|it| *it == Some(value.into())),
@@ -43,13 +43,13 @@ async fn none_but(server: &Server, value: &'static str) -> Result<(), String> {
     )
 }
 
-fn four_partitions(recipe: &mut Recipe) {
+pub fn four_partitions(recipe: &mut Recipe) {
     make_roomy(recipe, recipe.boxes, 4);
     (recipe.geometry.buckets_per_partition, recipe.client.timing.reconnect_every) = (2, ms(40));
 }
 
 /// Writes "copied", copies the stopped boxes, and writes "given up" once they serve again.
-async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<Images, String> {
+pub async fn outlive_a_copy(pool: &Rc<Pool>, server: &Server) -> Result<Images, String> {
     write_all(pool, server, "copied").await?;
     pool.world.sleep(ms(100)).await;
     let images = copy(pool);
@@ -283,26 +283,6 @@ fn a_box_that_was_copied_running_undoes_no_write_though_its_notes_are_lost() {
     });
 }
 
-/// docs/known-issues.md. With no mender, the future makes no map and turns no page, so its writes look like unfinished ones.
-#[test]
-#[should_panic(expected = "gets answer with")]
-fn a_box_that_was_copied_running_brings_back_no_write_from_a_time_without_a_mender() {
-    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
-        write_all(pool, &server, "copied").await?;
-        pool.world.sleep(ms(1000)).await;
-        kill_all(pool, Role::Mender);
-        let (images, model) = (copy(pool), &pool.network.boxes[2]);
-        write_all(pool, &server, "given up").await?;
-        let abandoned = image_of(model);
-        restore_but_for_the_third(pool, &images, true).await?;
-        all_are(pool, &server, "copied").await?;
-        roll_back(pool, model, abandoned);
-        restart(pool, &pool.network.boxes);
-        pool.world.sleep(ms(5000)).await;
-        none_but(&server, "copied").await
-    });
-}
-
 /// Each of the `restarts` of another box begins a generation that the restore gives up.
 fn bring_back_a_disk_that_was_copied_running(restarts: usize, last: &'static str, meanwhile: fn(&Pool)) {
     play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
@@ -344,7 +324,7 @@ fn keys_are_served_beside_a_disk_from_before_a_restore() {
     }
 }
 
-fn serves(map: &Map, model: &ModelBox) -> bool {
+pub fn serves(map: &Map, model: &ModelBox) -> bool {
     map.find(&model.address).is_some_and(|it| map.is_serving(it, model.greeting().boot))
 }
 
@@ -434,7 +414,7 @@ fn trusting_a_restored_disk_lets_no_abandoned_one_in() {
     });
 }
 
-async fn recover_without(pool: &Pool, lost: &[Rc<ModelBox>]) -> Result<(), String> {
+pub async fn recover_without(pool: &Pool, lost: &[Rc<ModelBox>]) -> Result<(), String> {
     let lost = Vec::from_iter(lost.iter().map(|model| model.address.clone()));
     mender::admin::recover_map(pool.operator(), &pool.addresses(), &lost)
         .await

@@ -31,7 +31,15 @@ fn play_with_restores(
 }
 
 async fn restore(pool: &Rc<Pool>, images: &Images) -> Result<(), String> {
-    forks::restore_with_gaps(pool, images, ms(200)).await;
+    restore_by(pool, images, false).await
+}
+
+async fn restore_by(pool: &Rc<Pool>, images: &Images, command: bool) -> Result<(), String> {
+    if command {
+        forks::restore_by_command(pool, images, &[]).await?;
+    } else {
+        forks::restore_with_gaps(pool, images, ms(200)).await;
+    }
     all_active(pool).await
 }
 
@@ -50,10 +58,11 @@ fn versions_go_on_rising_when_one_copy_is_restored_again_and_again() {
     play_with_restores(6, async |pool, server| {
         let mut versions = sell(&server).await?;
         let images = copy(pool);
-        for _ in 0..3 {
+        for command in [false, false, false, true, true, true] {
             versions.extend(sell(&server).await?);
-            restore(pool, &images).await?;
+            restore_by(pool, &images, command).await?;
         }
+        versions.extend(sell(&server).await?);
         require(versions.is_sorted_by(|one, next| one < next), &format!("the seat has had {versions:?}"))
     });
 }
@@ -130,6 +139,7 @@ async fn restore_amid(
     pool: &Rc<Pool>,
     keys: Vec<String>,
     (copied_at, stopped_at): (usize, usize),
+    command: bool,
 ) -> Result<(), String> {
     let (node, Caller { server, .. }) = another_server(pool).await?;
     let (process, swaps, images) = (node.process.clone(), Cell::new(0), Rc::new(RefCell::new(None)));
@@ -147,7 +157,7 @@ async fn restore_amid(
     host.spawn(Box::pin(async move { _ = server.update(named, put_all).await }));
     pool.world.sleep(ms(300)).await;
     if let Some(images) = images.take() {
-        restore(pool, &images).await?;
+        restore_by(pool, &images, command).await?;
     }
     pool.world.sleep((wakes_at + ms(2000)).saturating_sub(pool.world.now())).await;
     pool.kill(&node);
@@ -156,7 +166,16 @@ async fn restore_amid(
 
 #[test]
 fn a_restore_amid_a_transaction_leaves_all_of_it_or_nothing() {
-    play_with_restores(2, async |pool, server| {
+    restore_amid_transactions(false);
+}
+
+#[test]
+fn a_restore_by_the_command_amid_a_transaction_leaves_all_of_it_or_nothing() {
+    restore_amid_transactions(true);
+}
+
+fn restore_amid_transactions(command: bool) {
+    play_with_restores(2, async move |pool, server| {
         for (tags, swaps) in [(2, SWAPS), (3, SWAPS + 12)] {
             // Each write is three swaps, and has taken effect by its third.
             let moments = || (3..=swaps).step_by(3);
@@ -164,7 +183,7 @@ fn a_restore_amid_a_transaction_leaves_all_of_it_or_nothing() {
                 .flat_map(|copied| moments().filter(move |&it| it > copied).map(move |it| (copied, it)))
             {
                 let keys = Vec::from_iter((0..tags).map(|tag| format!("{tag} of {tags} at {at:?}")));
-                restore_amid(pool, keys.clone(), at).await?;
+                restore_amid(pool, keys.clone(), at, command).await?;
                 let mut present = 0;
                 for key in &keys {
                     present += usize::from(said(server.delete(key.clone()).await)?);
