@@ -47,7 +47,7 @@ The first scripts of the first row passed without the fix: the box had served lo
 
 ## What is left
 
-The second has an expected failure, `…_brings_back_no_write_from_a_time_without_a_mender`. The others are from reading.
+All of this holds only for a restore without `ppool restore`, which [ends these cases](histories.md). The second was reproduced, and the others are from reading.
 
 - Floors come from the clock. If the restore's floor is not the higher, as when it undoes a `recover-map` or its mender's clock is behind, the cases of the table are as before.
 - A box that was copied running is missed if it has turned at most one page since, or most of its notes are out of reach, and its map does not give it away.
