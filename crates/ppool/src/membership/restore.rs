@@ -9,7 +9,7 @@ use crate::say::say;
 const COST: &str = "\
 Run this once the boxes are up on their copies. The pool goes on from those disks, and every write since the copy is lost. \
 Any other disk counts as empty from then on, and is formatted if a box starts on it.
-Each box must answer, or be given up with --lost. Such a box is filled again from the others when it returns. \
+Each box must answer, or be given up with --lost. One that does not answer must be down, and not merely cut off. It is filled again from the others when it returns. \
 If the command is cut short, run it again.";
 
 #[derive(clap::Args)]

@@ -89,7 +89,7 @@ fn a_mender_waits_for_the_command_and_nobody_can_trust_a_disk_that_it_has_given_
     pool.wait_until_healthy();
     write(&pool, "given-up");
     put_back(&mut pool, &["box0", "box1", "witness0"]);
-    let log = pool.path("mender0.log");
+    let log = pool.path("logs/mender0.log");
     eventually("the mender names the command", || {
         fs::read_to_string(&log).unwrap().contains("ppool restore")
     });
