@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use former::{Error, Header, Region, Trust};
-use testkit::{Pool, Wire, succeeds};
+use testkit::{Pool, Wire, refuses, succeeds};
 
 use crate::format::{contents, expect_all, unpack};
 use crate::upgrade::{assert_answers_as_the_former_release, assert_has_all_acknowledged_writes};
@@ -143,4 +143,13 @@ fn a_disk_that_a_restore_gave_up_undoes_no_write() {
     assert!(String::from_utf8_lossy(&said.stderr).contains("a restore has given up"), "{said:?}");
     pool.open(&[]);
     expect_all(&mut Wire::connect(&pool.node("gateway0").addr), &contents(&pool));
+}
+
+/// Commit d7466306 wrote it.
+#[test]
+fn the_other_format_6_is_refused_and_left_alone() {
+    let pool = on_free_ports(unpack("format-6-unreleased"));
+    assert_is_refused_and_left_alone(&pool, "made by an unreleased build");
+    refuses(upgrade(&pool).arg("--accept-loss"), "made by an unreleased build");
+    assert_is_refused(&pool, &ALL[1..], Trust::DoubtedDisks, "made by an unreleased build");
 }
