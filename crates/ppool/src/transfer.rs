@@ -3,25 +3,24 @@
 //! Each pass takes one partition after another, on several threads. The first only reads, so a pool that cannot be read whole
 //! is refused before anything is written.
 
-use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Server, ValueKind};
 use fabric::{PoolFile, tcp};
 use former::{Header, Key, Region, Trust};
 use futures::{StreamExt, TryStreamExt, stream};
+use layout::PoolId;
 use replica::ClockConfig;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::backup::{self, Entry, Manner, Stored};
-use crate::leases::Leases;
+use crate::backup::{self, Entry, Manner};
 use crate::options::{as_server, patiently, progress};
-use crate::upgrade_mark::Mark;
+use crate::upgrade_mark::OVERTAKEN;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// For each thread. With the keys that wait for it, that is 80 MiB of the largest values.
@@ -47,6 +46,36 @@ pub struct Transfer {
     /// With those that are past their deadlines.
     pub keys: u64,
     threads: usize,
+}
+
+/// The pool that an upgrade fills.
+#[derive(Clone, Copy)]
+pub struct Target<'a> {
+    pub file: &'a PoolFile,
+    /// Given if another upgrade may format the boxes anew meanwhile.
+    pub id: Option<PoolId>,
+}
+
+impl Target<'_> {
+    /// Runs `work` on this thread, as a server of that very pool.
+    pub fn serve<T>(self, work: impl AsyncFnOnce(Server) -> Result<T>) -> Result<T> {
+        let while_it_lasts = async |server: Server| {
+            let node = server.node().clone();
+            ensure!(self.id.is_none_or(|id| id == node.geometry.pool()), OVERTAKEN);
+            let superseded = async {
+                while !node.is_superseded() {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                outcome = work(server) => outcome,
+                () = superseded => bail!(OVERTAKEN),
+            }
+        };
+        tcp::block_on(async {
+            as_server(tcp::host(self.file)?, &self.file.addresses(), while_it_lasts).await
+        })
+    }
 }
 
 /// The header of a region file that is to be upgraded. `None` for any other file.
@@ -83,11 +112,8 @@ impl Transfer {
     }
 
     /// Returns how many keys were past their deadlines. It does not look for keys that only the new pool has.
-    pub fn copy_and_compare(&self, pool: &PoolFile, mark: Option<&Mark>) -> Result<u64> {
-        let copy_all = |pass: &Pass| {
-            let leases = Cell::new(None);
-            pass.serve(pool, &async |server: &Server, entry: &Entry| copy(server, entry, mark, &leases).await)
-        };
+    pub fn copy_and_compare(&self, pool: Target) -> Result<u64> {
+        let copy_all = |pass: &Pass| pass.serve(pool, &copy);
         self.keeping_room(pool, || self.pass("copying", Some(self.keys), copy_all))?;
 
         let expired = AtomicU64::new(0);
@@ -116,12 +142,12 @@ impl Transfer {
     }
 
     /// The level at which the new index is as large as the old one.
-    pub fn old_level(&self, server: &Server) -> u8 {
+    fn old_level(&self, server: &Server) -> u8 {
         level_for(server, self.old.buckets())
     }
 
     /// Runs `copy` with an index no larger than the old one, for a larger one could take the room that the keys need.
-    fn keeping_room(&self, pool: &PoolFile, copy: impl FnOnce() -> Result<u64> + Send) -> Result<u64> {
+    fn keeping_room(&self, pool: Target, copy: impl FnOnce() -> Result<u64> + Send) -> Result<u64> {
         thread::scope(|scope| {
             let keep = async |server: Server| {
                 // A partition fills before the next is begun, so the mender would see the need late.
@@ -135,7 +161,7 @@ impl Transfer {
                 backup::lift_limit(&server).await;
                 Ok(copied)
             };
-            tcp::block_on(async { as_server(tcp::host(pool)?, &pool.addresses(), keep).await })
+            pool.serve(keep)
         })
     }
 
@@ -172,23 +198,10 @@ impl Transfer {
     }
 }
 
-/// `leases` are the last with which this server has found the `mark` its own.
-async fn copy(
-    server: &Server,
-    entry: &Entry,
-    mark: Option<&Mark>,
-    leases: &Cell<Option<Leases>>,
-) -> Result<()> {
+async fn copy(server: &Server, entry: &Entry) -> Result<()> {
     server.ask_for_index_only_when_refused();
-    while !server.has_passed(entry.expires_at_ms) {
-        if let Some(mark) = mark.filter(|_| leases.get() != Some(Leases::of(server))) {
-            leases.set(Some(mark.leases(server).await?));
-        }
-        if backup::store(server, entry, Manner::Add { under: leases.get() }).await?
-            != Stored::NotUnderThoseLeases
-        {
-            break;
-        }
+    if !server.has_passed(entry.expires_at_ms) {
+        backup::store(server, entry, Manner::Add).await?;
     }
     Ok(())
 }
@@ -225,7 +238,7 @@ impl Pass<'_> {
     }
 
     /// Makes a `call` for each key. Another thread reads them, so that a slow disk holds up no call that has begun.
-    fn serve(&self, pool: &PoolFile, call: &impl AsyncFn(&Server, &Entry) -> Result<()>) -> Result<()> {
+    fn serve(&self, pool: Target, call: &impl AsyncFn(&Server, &Entry) -> Result<()>) -> Result<()> {
         let (sender, mut receiver) = mpsc::channel(KEYS_WAITING_MAX);
         let keys = stream::poll_fn(move |task| receiver.poll_recv(task));
         let call_for_each = async move |server: Server| {
@@ -243,9 +256,7 @@ impl Pass<'_> {
         };
         thread::scope(|scope| {
             let reader = scope.spawn(move || self.read(|key| sender.blocking_send(key).is_ok()));
-            tcp::block_on(
-                async move { as_server(tcp::host(pool)?, &pool.addresses(), call_for_each).await },
-            )?;
+            pool.serve(call_for_each)?;
             reader.join().expect("a panic aborts")
         })
     }

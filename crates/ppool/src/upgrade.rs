@@ -1,19 +1,18 @@
 //! `upgrade`: brings a stopped pool of a former format to the present one.
 
 use std::path::{Path, PathBuf};
-use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use client::{Condition, Server};
-use futures::future::{ready, try_join_all};
-use futures::{Stream, TryStreamExt, stream};
+use client::Server;
+use fabric::PoolFile;
+use layout::{Map, PoolId};
+use mender::admin;
+use replica::board;
 
-use crate::backup;
-use crate::leases::{self, Leases};
 use crate::options::{PoolPath, patiently};
 use crate::say::say;
-use crate::transfer::{Options, Transfer, former_header};
+use crate::transfer::{Options, Target, Transfer, former_header};
 use crate::up;
 use crate::upgrade_mark::Mark;
 
@@ -23,7 +22,8 @@ const IN_USE: &str = "the new pool has keys, so it has been upgraded or is in us
     start its boxes on new files";
 const STOPPED: &str = "the upgrade has stopped, and can be run again; the old regions are as they were";
 const KEYS_PER_PAGE: usize = 1000;
-const DELETES_IN_FLIGHT: usize = 64;
+/// A mender that has lost its boxes stands by for some seconds, and one with a catalog in etcd may first have to win that.
+const OPENING_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,72 +59,99 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// The new pool has one more key for as long as this has not ended. So a second run can tell a pool that is in use from the work
-/// of the first. It deletes that work, for the old pool may have served since.
+/// of the first. It erases that work, for the old pool may have served since.
 fn into_running_pool(args: &Args) -> Result<String> {
     let pool = args.pool.load()?;
     ensure!(!args.regions.is_empty(), PROCEDURE);
     let transfer = Transfer::survey(&args.regions, &pool, &args.options).context("nothing was changed")?;
-    let mark = args.pool.with_server(async |server| {
-        let mark = Mark::lock(&server, transfer.old.id())?;
-        leases::require_every_box(&server).await.context("nothing was changed")?;
-        while !begin(&server, &mark, &transfer).await? {}
-        Ok(mark)
-    })?;
-    let expired = transfer.copy_and_compare(&pool, Some(&mark)).context(STOPPED)?;
-    args.pool.with_server(async |server| mark.remove(&server).await).context(STOPPED)?;
+    let finish =
+        async |host, _: &[String]| Ok(admin::finish_renewal(host, &pool.boxes, &pool.witnesses).await?);
+    args.pool.with_host(finish).context(STOPPED)?;
+    let (mark, id) = loop {
+        await_opening(&args.pool)?;
+        let abandoned = match args.pool.with_server(async |server| begin(&server, &pool, &transfer).await)? {
+            Begun::Marked(mark, id) => break (mark, id),
+            Begun::Abandoned(map) => map,
+        };
+        tracing::info!("an earlier upgrade has not ended; formatting the new boxes again");
+        let renew = async |host, _: &[String]| {
+            Ok(admin::renew(host, &pool.boxes, &pool.witnesses, &abandoned).await?)
+        };
+        args.pool.with_host(renew).context(STOPPED)?;
+    };
+    let target = Target { file: &pool, id: Some(id) };
+    let expired = transfer.copy_and_compare(target).context(STOPPED)?;
+    target.serve(async |server| mark.remove(&server).await).context(STOPPED)?;
     Ok(transfer.summary(expired))
 }
 
-/// Takes the mark, and sees to it that the pool has no other key. Returns false if it must look again.
-async fn begin(server: &Server, mark: &Mark, transfer: &Transfer) -> Result<bool> {
-    let leases = Leases::of(server);
-    if patiently(|| server.get(&mark.key)).await?.is_some() {
-        let take_over = async {
-            let is_own = mark.take(server, Condition::Present, leases).await.context(STOPPED)?;
-            if is_own {
-                empty(server, mark).await.context(STOPPED)?;
+enum Begun {
+    /// The pool has this run's mark, and no other key.
+    Marked(Mark, PoolId),
+    /// It had another run's, and will never be used.
+    Abandoned(Box<Map>),
+}
+
+async fn begin(server: &Server, pool: &PoolFile, transfer: &Transfer) -> Result<Begun> {
+    let mark = Mark::lock(server, transfer.old.id())?;
+    loop {
+        let Some(absence) = mark.absence(server).await? else {
+            let map = Map::clone(&server.node().map());
+            require_every_box(server, pool, &map).await.context("nothing was changed")?;
+            if mark.abandon(server).await? {
+                return Ok(Begun::Abandoned(map.into()));
             }
-            Ok(is_own)
+            continue;
         };
-        return backup::keeping_room(server, transfer.old_level(server), take_over).await;
-    }
-    ensure!(is_empty(server, mark).await?, IN_USE);
-    let is_own = mark.take(server, Condition::Absent, leases).await.context(STOPPED)?;
-    // An application may have begun between those two.
-    if is_own && !is_empty(server, mark).await? {
-        mark.remove(server).await?;
-        bail!(IN_USE);
-    }
-    Ok(is_own)
-}
-
-async fn is_empty(server: &Server, mark: &Mark) -> Result<bool> {
-    pages(server).try_all(|keys| ready(keys.iter().all(|key| *key == mark.key))).await
-}
-
-/// Deletes all keys but the mark.
-async fn empty(server: &Server, mark: &Mark) -> Result<()> {
-    let mut pages = pin!(pages(server));
-    while let Some(mut keys) = pages.try_next().await? {
-        keys.retain(|key| *key != mark.key);
-        for keys in keys.chunks(DELETES_IN_FLIGHT) {
-            let items = try_join_all(keys.iter().map(|key| patiently(move || server.get(key)))).await?;
-            mark.require_own(server).await?;
-            let seen = keys.iter().zip(items).filter_map(|(key, item)| Some((key, item?.version)));
-            let delete = |(key, at): (&Bytes, _)| {
-                let key = key.clone();
-                patiently(move || server.delete_if(key.clone(), Condition::At(at)))
-            };
-            try_join_all(seen.map(delete)).await?;
+        if !is_empty(server, &mark).await? {
+            // Those may be the keys of a run that has begun since.
+            ensure!(mark.absence(server).await?.is_none(), IN_USE);
+        } else if mark.put(server, absence).await.context(STOPPED)? {
+            // An application may have begun between those two.
+            if !is_empty(server, &mark).await? {
+                mark.remove(server).await?;
+                bail!(IN_USE);
+            }
+            return Ok(Begun::Marked(mark, server.node().geometry.pool()));
         }
+    }
+}
+
+/// A box that is not formatted with the others would keep a label of the abandoned pool.
+async fn require_every_box(server: &Server, pool: &PoolFile, map: &Map) -> Result<()> {
+    let listed = || pool.boxes.iter().chain(&pool.witnesses).map(|entry| &entry.address);
+    for (_, address) in map.addresses() {
+        ensure!(listed().any(|it| it == address), "the pool file lacks the box at {address}; add it there");
+    }
+    for address in listed() {
+        let answer = admin::greeting_if_empty(&*server.node().context.host, address).await;
+        answer.with_context(|| format!("the box at {address} is out; start it"))?;
     }
     Ok(())
 }
 
-fn pages(server: &Server) -> impl Stream<Item = Result<Vec<Bytes>>> {
-    stream::try_unfold(Some(0), move |cursor| async move {
-        let Some(cursor) = cursor else { return Ok(None) };
-        let (next, keys) = patiently(|| server.scan(cursor, KEYS_PER_PAGE)).await?;
-        Ok(Some((keys, (next != 0).then_some(next))))
+/// Boxes that this run or an earlier one has formatted are closed until a mender opens them. The caller says why if none does.
+fn await_opening(pool: &PoolPath) -> Result<()> {
+    pool.with_host(async |host, addresses| {
+        let give_up_at = host.now() + OPENING_PATIENCE;
+        while board::discover(&*host, addresses, Duration::from_secs(1)).await.is_err()
+            && matches!(admin::greeting_if_empty(&*host, &addresses[0]).await, Ok(None))
+            && host.now() < give_up_at
+        {}
+        Ok(())
     })
+}
+
+/// Whether it has no key but the mark.
+async fn is_empty(server: &Server, mark: &Mark) -> Result<bool> {
+    let mut cursor = 0;
+    loop {
+        let (next, keys) = patiently(|| server.scan(cursor, KEYS_PER_PAGE)).await?;
+        if keys.iter().any(|key| *key != mark.key) {
+            return Ok(false);
+        } else if next == 0 {
+            return Ok(true);
+        }
+        cursor = next;
+    }
 }

@@ -1,19 +1,18 @@
-//! The key that a running pool has until its upgrade has ended. Its value names the run that may write.
+//! The key that a running pool has until its upgrade has ended. Its value names the one run that may remove it.
 //!
-//! A run that was paused may wake after another has ended, in a pool that is in use. On one machine a lock prevents that. From
-//! another, it puts only under [leases] that the other has revoked, and deletes only versions that it saw while the mark was its own.
+//! No run builds on another. One that finds the mark [abandons](Mark::abandon) the pool, and formats its boxes anew. The new pool has
+//! another id, so an earlier run that wakes from a pause cannot write to it.
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use client::{Condition, Server, Version};
+use client::{Condition, Expiry, Server, Version};
 
-use crate::leases::{self, Leases};
 use crate::options::patiently;
 
-const OVERTAKEN: &str = "another upgrade has begun meanwhile; run only one at a time";
+pub const OVERTAKEN: &str = "another upgrade has begun meanwhile; run only one at a time";
 
 pub struct Mark {
     pub key: Bytes,
@@ -23,7 +22,7 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// It writes nothing yet.
+    /// Keeps other runs on this machine from overtaking this one. It writes nothing yet.
     pub fn lock(server: &Server, old_pool: u64) -> Result<Mark> {
         let name = SocketAddr::from_abstract_name(format!(
             "ppool-upgrade-{:08x}",
@@ -38,41 +37,43 @@ impl Mark {
         })
     }
 
-    /// Puts the mark if `condition` holds, and the server has got no lease since `leases`. Returns whether it is this run's.
-    /// If so, no earlier run can write any more.
-    pub async fn take(&self, server: &Server, condition: Condition, leases: Leases) -> Result<bool> {
-        let put = || {
-            let (key, run, are_same) = (self.key.clone(), self.run.clone(), leases.check(server));
+    /// `None` if the pool has a mark. Otherwise a value that changes if one is put, even if that is removed again.
+    pub async fn absence(&self, server: &Server) -> Result<Option<Version>> {
+        let look = || {
+            let key = self.key.clone();
             server.update([key.clone()], move |update| {
-                if are_same() && update.version(&key).is_some() == (condition == Condition::Present) {
+                update.version(&key).is_none().then(|| update.witness(&key))
+            })
+        };
+        Ok(patiently(look).await?)
+    }
+
+    /// Puts the mark, unless its `absence` has ended meanwhile. Returns whether it is this run's.
+    pub async fn put(&self, server: &Server, absence: Version) -> Result<bool> {
+        let put = || {
+            let (key, run) = (self.key.clone(), self.run.clone());
+            server.update([key.clone()], move |update| {
+                if update.witness(&key) == absence {
                     update.put(&key, run.clone());
                 }
             })
         };
         patiently(put).await?;
-        let is_own = self.own_version(server).await?.is_some();
-        if is_own {
-            leases::revoke_others(server).await?;
-        }
-        Ok(is_own)
+        Ok(self.own_version(server).await?.is_some())
+    }
+
+    /// Gives the mark a value that no run removes, so that the pool is never used. Returns false if it is gone.
+    pub async fn abandon(&self, server: &Server) -> Result<bool> {
+        let put = || server.put_if(self.key.clone(), "abandoned", Expiry::Never, Condition::Present);
+        Ok(patiently(put).await?.is_some())
     }
 
     async fn own_version(&self, server: &Server) -> Result<Option<Version>> {
         Ok(patiently(|| server.get(&self.key)).await?.filter(|it| it.value == self.run).map(|it| it.version))
     }
 
-    pub async fn require_own(&self, server: &Server) -> Result<Version> {
-        self.own_version(server).await?.context(OVERTAKEN)
-    }
-
-    /// Leases that any later run revokes before it reads or writes another key.
-    pub async fn leases(&self, server: &Server) -> Result<Leases> {
-        let leases = Leases::of(server);
-        self.require_own(server).await.map(|_| leases)
-    }
-
     pub async fn remove(&self, server: &Server) -> Result<()> {
-        let version = self.require_own(server).await?;
+        let version = self.own_version(server).await?.context(OVERTAKEN)?;
         patiently(|| server.delete_if(self.key.clone(), Condition::At(version))).await?;
         ensure!(patiently(|| server.get(&self.key)).await?.is_none(), OVERTAKEN);
         Ok(())

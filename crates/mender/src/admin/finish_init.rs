@@ -2,7 +2,7 @@
 
 use fabric::Host;
 use futures::future::try_join_all;
-use layout::{BoxId, Map, MapVersion, Nameplate};
+use layout::{BoxId, Map, Nameplate, Term};
 
 use super::common::{Error, visit};
 use crate::session::{Identity, Session};
@@ -15,7 +15,7 @@ pub async fn finish_init(host: &(dyn Host + 'static), addresses: &[String]) -> R
     };
     let found = try_join_all(addresses.iter().map(identify)).await?;
     let mut maps = found.iter().filter_map(|it| Some(&it.label.as_ref().ok()?.map));
-    let Some(map) = maps.next().filter(|map| map.version == MapVersion(1)) else { return Ok(false) };
+    let Some(map) = maps.next().filter(|map| map.term == Term(1)) else { return Ok(false) };
     if maps.any(|other| other != map) || found.iter().any(|it| it.shown.is_open()) {
         return Ok(false);
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::wire::Refusal;
-use fabric::{BoxEntry, Broken, Flush, Host};
+use fabric::{BoxEntry, Broken, Flush, Greeting, Host};
 use futures::future::try_join_all;
 use layout::{
     BOXES_MAX, BoxId, Geometry, LabelError, Map, MapVersion, Member, Nameplate, Series, Term, WitnessBox,
@@ -29,10 +29,21 @@ pub async fn init(
     keys: Option<u64>,
 ) -> Result<(), Error> {
     let greetings = try_join_all(boxes.iter().map(|entry| require_empty(&*host, &entry.address))).await?;
+    let geometry = geometry_for(&*host, &greetings, keys);
+    init_with(host, boxes, witnesses, geometry).await
+}
+
+/// The `keys` that give an index this size.
+pub(super) fn keys_of(geometry: &Geometry) -> u64 {
+    u64::from(geometry.partitions) * u64::from(geometry.buckets_per_partition) / BUCKETS_PER_KEY
+}
+
+/// That of a new pool whose members have sent these `greetings`.
+pub(super) fn geometry_for(host: &dyn Host, greetings: &[Greeting], keys: Option<u64>) -> Geometry {
     let sizes = || greetings.iter().map(|greeting| greeting.region_bytes);
     let keys = keys.unwrap_or(sizes().sum::<u64>() / 3 / BYTES_PER_KEY);
-    let partitions = (boxes.len() as u32 * 16).max(128);
-    let geometry = Geometry {
+    let partitions = (greetings.len() as u32 * 16).max(128);
+    Geometry {
         hash_key: [host.random(), host.random()],
         seed: host.random(),
         partitions,
@@ -41,8 +52,7 @@ pub async fn init(
         arrays: 0,
         segment_bytes: (sizes().min().unwrap_or(0) / 16384).next_power_of_two().clamp(128 << 10, 8 << 20)
             as u32,
-    };
-    init_with(host, boxes, witnesses, geometry).await
+    }
 }
 
 /// The same with a given geometry. If that has no arrays, each box gets room for three times its replicas.
@@ -52,12 +62,30 @@ pub async fn init_with(
     witnesses: &[BoxEntry],
     geometry: Geometry,
 ) -> Result<(), Error> {
+    let all = boxes.iter().chain(witnesses);
+    let greetings = try_join_all(all.map(|entry| require_empty(&*host, &entry.address))).await?;
+    let map = first_map(&*host, boxes, witnesses, greetings, geometry, MapVersion(1))?;
+    match write_pool(&*host, &map).await {
+        Err(Setback::Box(Broken::Refused(Refusal::Revoked))) => Err(Error::Refused(
+            "a mender took the boxes over; stop the menders, run `init` again, then start them".into(),
+        )),
+        written => Ok(written?),
+    }
+}
+
+/// `greetings` are those of `boxes`, and then those of `witnesses`.
+pub(super) fn first_map(
+    host: &(dyn Host + 'static),
+    boxes: &[BoxEntry],
+    witnesses: &[BoxEntry],
+    mut greetings: Vec<Greeting>,
+    geometry: Geometry,
+    version: MapVersion,
+) -> Result<Map, Error> {
     let refuse = |reason: &str| Error::Refused(reason.into());
     if boxes.len() < 3 || boxes.len() + witnesses.len() > BOXES_MAX {
         return Err(refuse("a pool has from 3 to 128 boxes"));
     }
-    let all = boxes.iter().chain(witnesses);
-    let mut greetings = try_join_all(all.map(|entry| require_empty(&*host, &entry.address))).await?;
     if (1..greetings.len())
         .any(|index| greetings[..index].iter().any(|earlier| earlier.boot == greetings[index].boot))
     {
@@ -67,13 +95,13 @@ pub async fn init_with(
         return Err(refuse("a witness-only box is too small; give it 1 MiB"));
     }
     let member = |(entry, &greeting): (&BoxEntry, _)| {
-        Some(Member::new(&entry.address, &entry.rack, greeting, MapVersion(1)))
+        Some(Member::new(&entry.address, &entry.rack, greeting, version))
     };
     let members = boxes.iter().zip(&greetings).map(member).collect();
     let voters = protocol::Voters::first(BoxId::all().take(boxes.len()).collect());
     let mut map = Map {
         term: Term(1),
-        version: MapVersion(1),
+        version,
         history: Default::default(),
         geometry,
         boxes: members,
@@ -97,7 +125,7 @@ pub async fn init_with(
     let partitions = placement::initial(&map).filter(|_| racks.len() != 2);
     map.partitions =
         partitions.ok_or_else(|| refuse("the boxes must be in at least three racks, or name none"))?;
-    map.raise_all_floors(time_for_floors(&*host));
+    map.raise_all_floors(time_for_floors(host));
     let busiest = map
         .partitions
         .iter()
@@ -115,13 +143,7 @@ pub async fn init_with(
             "a box is too small for an index of that many keys; use larger boxes or fewer keys",
         ));
     }
-
-    match write_pool(&*host, &map).await {
-        Err(Setback::Box(Broken::Refused(Refusal::Revoked))) => {
-            Err(refuse("a mender took the boxes over; stop the menders, run `init` again, then start them"))
-        }
-        written => Ok(written?),
-    }
+    Ok(map)
 }
 
 async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
@@ -133,6 +155,19 @@ async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
         return Err(Setback::Changed("a box already holds data, from another `init`; see `ppool status`"));
     }
     let all = || map.addresses().map(|it| it.0).zip(&sessions);
+    let members = || all().filter(|it| map.member(it.0).is_some());
+    write_all_but_labels(map, &sessions).await?;
+    // Labels come last, so that an init that is cut short can be run again, or else finished.
+    try_join_all(members().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
+    try_join_all(all().filter(|it| map.member(it.0).is_none()).map(|it| name(map, it))).await?;
+    try_join_all(members().map(|(_, session)| session.stage(map))).await?;
+    try_join_all(members().map(|(_, session)| session.show(None))).await?;
+    Ok(())
+}
+
+/// Witness-only boxes get only their notes. `sessions` are in the order of [`Map::addresses`].
+pub(super) async fn write_all_but_labels(map: &Map, sessions: &[Session]) -> Result<(), Setback> {
+    let all = || map.addresses().map(|it| it.0).zip(sessions);
     let members = || all().filter(|it| map.member(it.0).is_some());
     let format = async |(box_id, session): (BoxId, &Session)| {
         let plan = session.plan(map)?;
@@ -149,16 +184,11 @@ async fn write_pool(host: &dyn Host, map: &Map) -> Result<(), Setback> {
         };
         try_join_all(kept.iter().filter_map(|box_id| map.series(box_id)).map(write)).await
     };
-    let name = async |(box_id, session): (BoxId, &Session)| {
-        session.write_nameplate(&Nameplate::of(map, box_id, (map.term, 0), None)).await
-    };
     try_join_all(members().map(format)).await?;
     try_join_all(all().map(give_notches)).await?;
-    try_join_all(members().map(name)).await?;
-    // Labels come last, so that an init that is cut short can be run again, or else finished.
-    try_join_all(members().map(|(box_id, session)| session.write_label(box_id, map.term, map))).await?;
-    try_join_all(all().filter(|it| map.member(it.0).is_none()).map(name)).await?;
-    try_join_all(members().map(|(_, session)| session.stage(map))).await?;
-    try_join_all(members().map(|(_, session)| session.show(None))).await?;
-    Ok(())
+    try_join_all(members().map(|it| name(map, it))).await.map(drop)
+}
+
+async fn name(map: &Map, (box_id, session): (BoxId, &Session)) -> Result<(), Setback> {
+    session.write_nameplate(&Nameplate::of(map, box_id, (map.term, 0), None)).await
 }

@@ -25,7 +25,6 @@ use self::file::Writer;
 use self::partial::Partial;
 use self::source::Source;
 pub use self::survey::{await_level, keeping_room, lift_limit};
-use crate::leases::Leases;
 use crate::options::{PoolPath, patiently, progress};
 use crate::say::say;
 
@@ -138,8 +137,6 @@ pub enum Stored {
     Plainly,
     /// Its tag is now too large. An earlier release let that happen, and so can the keys that the pool had before.
     PastLimits,
-    /// Nothing was stored.
-    NotUnderThoseLeases,
 }
 
 pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<Stored, client::Error> {
@@ -162,9 +159,7 @@ pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<Sto
 pub enum Manner {
     Replace,
     /// A key that the pool has already is kept.
-    Add {
-        under: Option<Leases>,
-    },
+    Add,
 }
 
 async fn put(
@@ -179,12 +174,8 @@ async fn put(
         return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
     }
     let keys = [key.clone()];
-    let are_same =
-        if let Manner::Add { under: Some(leases) } = manner { Some(leases.check(server)) } else { None };
     let change = move |update: &mut Update| {
-        if are_same.as_ref().is_some_and(|are_same| !are_same()) {
-            return Stored::NotUnderThoseLeases;
-        } else if manner != Manner::Replace && update.version(&key).is_some() {
+        if manner != Manner::Replace && update.version(&key).is_some() {
             return Stored::Plainly;
         }
         update.put_kind(&key, value.clone(), kind, expires_at_ms);

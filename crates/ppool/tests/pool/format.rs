@@ -74,6 +74,7 @@ fn an_upgrade_of_real_machines_does_without_one_box_and_goes_on_after_it_was_kil
     // It may have ended first, on a machine that kept this test waiting.
     if wire.call("KEYS ppool-upgrade-*") != "*0" {
         succeeds(pool.command(&["upgrade"]).args(&old[1..]));
+        wire = reconnect(&mut pool);
     }
     assert_serves(&pool, &mut wire);
 }
@@ -146,6 +147,11 @@ pub fn start_servers(pool: &mut Pool) -> Wire {
     for role in ["meta", "mender"] {
         pool.spawn(role, &mut pool.command(&[role]));
     }
+    reconnect(pool)
+}
+
+/// Starts a gateway, in place of any that has served a pool which an upgrade has erased since.
+pub fn reconnect(pool: &mut Pool) -> Wire {
     pool.wait_until_healthy();
     let address = free_address();
     let mut gateway = pool.command(&["gateway", "--listen", &address, "--timeout-ms", "60000"]);

@@ -1,4 +1,4 @@
-// Preloaded into one process, it stops that just before it first sends the bytes in PAUSE_BEFORE.
+// Preloaded into one process, it stops that just before it first sends or writes the bytes in PAUSE_BEFORE.
 // As on another machine, the process does not meet the others' Unix sockets.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -7,6 +7,7 @@
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 static void look_at(const void *bytes, size_t length) {
     static _Atomic int matches;
@@ -17,6 +18,11 @@ static void look_at(const void *bytes, size_t length) {
 ssize_t send(int socket, const void *bytes, size_t length, int flags) {
     look_at(bytes, length);
     return ((typeof(send) *)dlsym(RTLD_NEXT, "send"))(socket, bytes, length, flags);
+}
+
+ssize_t write(int file, const void *bytes, size_t length) {
+    look_at(bytes, length);
+    return ((typeof(write) *)dlsym(RTLD_NEXT, "write"))(file, bytes, length);
 }
 
 ssize_t writev(int socket, const struct iovec *parts, int count) {

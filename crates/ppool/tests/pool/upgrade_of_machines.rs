@@ -5,13 +5,13 @@
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
-use fabric::PoolFile;
+use fabric::{PoolFile, tcp};
 use former::{Header, Region, Trust};
 use rustix::process::{Pid, Signal, kill_process};
 use testkit::{Pool, Wire, eventually, free_address, is_running, refuses, succeeds};
 
 use crate::clocks::{set_wrong_clock, with_wrong_clock};
-use crate::format::{expect_all, start_servers, unpack};
+use crate::format::{expect_all, reconnect, start_servers, unpack};
 
 const HOLDS_END_S: i64 = 4_000_000_000;
 const OLD: [&str; 3] = ["box0.region", "box1.region", "box2.region"];
@@ -54,8 +54,21 @@ fn a_second_run_drops_the_keys_that_the_old_pool_has_deleted_since_the_first() {
         "SET {} unfinished => +OK\nSET deleted 1 => +OK\nSET h7 earlier => +OK",
         mark(&pool)
     ));
+    let first = pool_id(&pool);
     succeeds(&mut upgrade(&pool));
-    wire.expect("EXISTS deleted => :0\nSTRLEN h7 => :0\nDBSIZE => :8000");
+    assert_ne!(pool_id(&pool), first, "it has built on the first run's pool");
+    reconnect(&mut pool).expect("EXISTS deleted => :0\nSTRLEN h7 => :0\nDBSIZE => :8000");
+    pool.wait_until_healthy();
+    pool.assert_sound();
+}
+
+fn pool_id(pool: &Pool) -> layout::PoolId {
+    let file = PoolFile::load(pool.path("pool.toml").as_ref()).unwrap();
+    let find = async {
+        replica::board::discover(&*tcp::host(&file).unwrap(), &file.addresses(), Duration::from_secs(60))
+            .await
+    };
+    tcp::block_on(find).unwrap().pool()
 }
 
 /// A larger index could take the room of the keys that are yet to come.
@@ -69,15 +82,19 @@ fn the_index_does_not_outgrow_the_old_one_until_the_copy_has_ended() {
 }
 
 #[test]
-fn the_index_does_not_outgrow_the_old_one_while_a_second_run_deletes() {
+fn the_index_does_not_outgrow_the_old_one_in_a_second_run() {
     let mut pool = formatted();
     let (mut wire, mark) = (start_servers(&mut pool), mark(&pool));
     pool.kill("mender");
     expect_all(&mut wire, &String::from_iter((0..4000).map(|n| format!("SET h{n} earlier => +OK\n"))));
     wire.expect(&format!("SET {mark} first => +OK"));
     pool.spawn("upgrade", &mut upgrade(&pool));
-    while wire.call(&format!("GET {mark}")) == "$5 first" && is_running(pool.pid("upgrade")) {}
+    eventually("the boxes are closed", || {
+        !testkit::finish(&mut pool.command(&["get", &mark])).status.success()
+    });
     pool.spawn("mender", &mut pool.command(&["mender"]));
+    let mut wire = reconnect(&mut pool);
+    eventually("the copy has begun", || ![":0", ":1"].contains(&wire.call("DBSIZE").as_str()));
     assert_index_stays_after_a_kill(&pool, wire);
 }
 
@@ -130,6 +147,11 @@ fn a_paused_run_keeps_others_out_and_replaces_no_value_if_it_is_overtaken_from_e
 
 /// Starts a run as on another machine, and lets a whole second one pass while the first is about to send `bytes`.
 fn overtake_before(pool: &mut Pool, bytes: &str) {
+    pause_before(pool, bytes);
+    succeeds(&mut upgrade(pool));
+}
+
+fn pause_before(pool: &mut Pool, bytes: &str) {
     let (library, source) =
         (pool.path("pause.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/pause.c"));
     succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
@@ -142,7 +164,6 @@ fn overtake_before(pool: &mut Pool, bytes: &str) {
     pool.spawn("first", first.env("LD_PRELOAD", library).env("PAUSE_BEFORE", bytes));
     let status = format!("/proc/{}/status", pool.pid("first"));
     eventually("it has paused", || std::fs::read_to_string(&status).unwrap().contains("(stopped)"));
-    succeeds(&mut upgrade(pool));
 }
 
 fn wake_the_first(pool: &Pool) {
@@ -153,7 +174,7 @@ fn wake_the_first(pool: &Pool) {
 #[test]
 fn a_run_that_is_overtaken_amid_its_copies_brings_no_deleted_key_back() {
     let mut pool = formatted();
-    let mut wire = start_servers(&mut pool);
+    start_servers(&mut pool);
     // At the last key no further copy begins, whose look at the mark could end the run in time by chance.
     let (old, mut last) = (old(&pool), String::new());
     let note = |key: former::Key| {
@@ -163,6 +184,7 @@ fn a_run_that_is_overtaken_amid_its_copies_brings_no_deleted_key_back() {
     old.walk(old.partitions() - 1, note).unwrap();
     drop(old);
     overtake_before(&mut pool, &last);
+    let mut wire = reconnect(&mut pool);
     expect_all(&mut wire, &String::from_iter((0..8000).map(|n| format!("DEL h{n} => :1\n"))));
     wake_the_first(&pool);
     wire.expect("KEYS * => *0");
@@ -182,10 +204,49 @@ fn a_run_that_is_overtaken_just_before_its_mark_never_puts_it() {
 }
 
 #[test]
-fn a_run_that_is_refused_for_a_box_leaves_no_mark() {
+fn a_second_run_that_is_refused_for_a_box_changes_nothing() {
     let mut pool = formatted();
-    let mut wire = start_servers(&mut pool);
+    let (mut wire, mark) = (start_servers(&mut pool), mark(&pool));
+    wire.expect(&format!("SET {mark} first => +OK"));
     pool.kill("new0");
     refuses(&mut upgrade(&pool), "is out; start it");
-    wire.expect(&format!("EXISTS {} => :0", mark(&pool)));
+    wire.expect(&format!("GET {mark} => $5 first"));
+}
+
+/// Bytes that a second run sends as it abandons the pool, erases the boxes and labels the first, and its words before it copies.
+fn steps_of_a_second_run() -> [String; 4] {
+    let magic = format!("ppool{}", char::from(layout::FORMAT_VERSION));
+    ["abandoned".into(), "erased".into(), magic, "copying the keys".into()]
+}
+
+fn pause_a_second_run_before(bytes: &str) -> Pool {
+    let mut pool = formatted();
+    let mut wire = start_servers(&mut pool);
+    wire.expect(&format!("SET {} unfinished => +OK\nSET deleted 1 => +OK", mark(&pool)));
+    pause_before(&mut pool, bytes);
+    pool
+}
+
+#[test]
+fn a_second_run_that_is_killed_at_any_step_is_finished_by_a_third() {
+    for bytes in steps_of_a_second_run() {
+        let mut pool = pause_a_second_run_before(&bytes);
+        pool.kill("first");
+        succeeds(&mut upgrade(&pool));
+        reconnect(&mut pool).expect("EXISTS deleted => :0\nDBSIZE => :8000");
+    }
+}
+
+#[test]
+fn a_second_run_that_is_overtaken_at_any_step_leaves_the_pool_in_use_alone() {
+    for bytes in steps_of_a_second_run() {
+        let mut pool = pause_a_second_run_before(&bytes);
+        succeeds(&mut upgrade(&pool));
+        let mut wire = reconnect(&mut pool);
+        wire.expect("DEL h0 => :1\nSET h1 new => +OK");
+        wake_the_first(&pool);
+        wire.expect("EXISTS h0 deleted => :0\nGET h1 => $3 new\nDBSIZE => :7999");
+        pool.wait_until_healthy();
+        pool.assert_sound();
+    }
 }

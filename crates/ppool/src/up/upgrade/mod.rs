@@ -23,7 +23,7 @@ use super::directory::{self, Directory, STATE, State};
 use super::plan::{self, Plan};
 use super::supervisor::Supervisor;
 use super::{Args, start};
-use crate::transfer::{Options, Transfer, former_header};
+use crate::transfer::{Options, Target, Transfer, former_header};
 
 /// The keys of a pool that was full need not fit in a new one of the same size. Each further attempt has boxes a quarter larger.
 const ATTEMPTS_MAX: u32 = 4;
@@ -202,7 +202,7 @@ fn fill(stage: &Directory, shape: &Shape, pool: &PoolFile, transfer: &Transfer) 
         }?;
         Ok(plan)
     });
-    let expired = started.and_then(|plan| transfer.copy_and_compare(&plan.pool, None));
+    let expired = started.and_then(|plan| transfer.copy_and_compare(Target { file: &plan.pool, id: None }));
     supervisor.stop_all();
     expired
 }
