@@ -47,7 +47,7 @@ Two million members take 145 MiB in the store and 210 MiB in a cache, and ten mi
 - **A member's hash has no seed.** So an export or a copy carries keys as they are, and a cursor outlives both. Members that are made to collide cost only a longer page.
 - **A list's position is a whole number, and a fraction only after `LINSERT`.** To halve the gap would add a bit for each insert beside one pivot. So a position with only one neighbour in its
   last digit steps 2^32 away from it. Only inserts that alternate between the sides of one gap make keys grow, by two bits each.
-- **A member has at most 16 KiB.** A longer one could be cut to a prefix and a digest, but then members of one score would be out of order.
+- **A set's member has at most 16 KiB.** So had a sorted set's, [which lost jobs](long-members.md).
 - **To remove a range of a sorted set** takes one trim, and one entry for each member in the other index. That ends at the root's 1 MiB, or about 60,000 members.
   If less than a third stays, the call trims everything and puts that back. Between the two it is refused. To lift that, the call would have to run a job itself, as would a large `…STORE`.
 

@@ -196,7 +196,8 @@ impl<'a> Collection<'a> {
         Collection::reading(&self.root, self.nodes, self.meter)
     }
 
-    /// Keeps the elements with these ranks, without reading them. Large values are kept only if asked for.
+    /// Keeps the elements with these ranks, without reading them. Large values are kept only if asked for, and a
+    /// sorted set's long members are values.
     pub fn excerpt(&self, ranks: Range<u64>, values: bool) -> Result<Excerpt> {
         let count = ranks.end.saturating_sub(ranks.start);
         self.spend(count, KEEP_COST)?;

@@ -1,8 +1,8 @@
 //! Errors, and the limits behind them.
 
-/// The longest member of a set or a sorted set, and the longest field of a large hash.
+/// The longest member of a set, and the longest field of a large hash.
 pub const MEMBER_BYTES_MAX: usize = 16 << 10;
-/// The longest element of a list, and the longest value of a large hash.
+/// The longest element of a list, member of a sorted set, and value of a large hash.
 pub const ELEMENT_BYTES_MAX: usize = tree::MAX_VALUE;
 /// The most that one call may add to a root.
 pub const CHANGE_BYTES_MAX: usize = 1 << 20;
@@ -37,8 +37,9 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) const LONG_MEMBER: Error = Error::Limit("a member or a field may have 16 KiB");
-    pub(crate) const LONG_ELEMENT: Error = Error::Limit("an element or a field's value may have 992 KiB");
+    pub(crate) const LONG_MEMBER: Error = Error::Limit("a set's member or a hash's field may have 16 KiB");
+    pub(crate) const LONG_ELEMENT: Error =
+        Error::Limit("an element, a sorted set's member or a field's value may have 992 KiB");
     pub(crate) const MANY_CHANGES: Error =
         Error::Limit("one call may change 1 MiB of a collection; change it in several steps");
     pub(crate) const MALFORMED: Error = Error::Tree(tree::Error::Corrupt("an entry does not fit the type"));

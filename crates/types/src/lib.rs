@@ -6,7 +6,7 @@
 //! | list | position → element | type, and the bounds of the positions |
 //! | set | 1, the member's hash, member | type |
 //! | hash | 1, the field's hash, field → value | type |
-//! | sorted set | 0, score, member; and 1, the member's hash, member → score | type |
+//! | sorted set | 0, score, member; and 1, the member's hash, member → score. A long member is a value. | type |
 //! | stream | id → fields; and [its groups](stream) | type, length, last id |
 //!
 //! A call reads all that it needs before it writes. So one that fails has changed nothing, and one that misses nodes

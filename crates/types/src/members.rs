@@ -11,6 +11,7 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use rand::seq::index;
 use rand::{Rng, SeedableRng};
+use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 use tree::gather;
 use twox_hash::XxHash3_64;
@@ -65,8 +66,18 @@ fn key_at(hash: u32, member: &[u8]) -> Key {
     key
 }
 
+fn hash_of(member: &[u8]) -> u32 {
+    (XxHash3_64::oneshot(member) >> 32) as u32
+}
+
 pub(crate) fn key_of(member: &[u8]) -> Key {
-    key_at((XxHash3_64::oneshot(member) >> 32) as u32, member)
+    key_at(hash_of(member), member)
+}
+
+/// The key for a member that is too long to be in it. No member's own key is the same, for the hash is another.
+pub(crate) fn key_of_digest(member: &[u8]) -> Key {
+    let digest = Sha256::digest(member);
+    key_at(!hash_of(&digest), &digest)
 }
 
 /// A key's hash and member.
@@ -76,7 +87,10 @@ fn parts(key: &[u8]) -> Option<(u32, &[u8])> {
 }
 
 /// Each member's key and what came with it, in the order of the keys. A member's repeats keep their order.
-pub(crate) fn sorted<'m, T>(members: impl Iterator<Item = (&'m [u8], T)>) -> SmallVec<[(Key, T); 1]> {
+pub(crate) fn sorted<'m, T>(
+    members: impl Iterator<Item = (&'m [u8], T)>,
+    key_of: impl Fn(&[u8]) -> Key,
+) -> SmallVec<[(Key, T); 1]> {
     let mut keyed = SmallVec::<[_; 1]>::from_iter(members.map(|(member, with)| (key_of(member), with)));
     keyed.sort_by(|left, right| left.0[..].cmp(&right.0));
     keyed
@@ -105,7 +119,7 @@ impl Collection<'_> {
         members: impl ExactSizeIterator<Item = (&'m [u8], Option<&'m [u8]>)>,
     ) -> Result<u64> {
         self.spend(members.len() as u64, SEARCH_COST)?;
-        let keyed = sorted(members);
+        let keyed = sorted(members, key_of);
         let last = keyed.chunk_by(|left, right| left.0 == right.0).filter_map(<[_]>::last);
         let mut writes: Writes<&[u8]> = gather(last.map(|(key, value)| {
             Ok(Write {

@@ -1,50 +1,21 @@
-//! Sorted sets. Each member has two keys: one in the [index by member](crate::members), whose value is the score, and
-//! this one, which sorts before all of those. So its rank in the tree is the member's.
-//!
-//! ```text
-//! key      0 | score, 8 bytes that sort as the numbers do | member
-//! ```
+//! Sorted sets. Each member has [two keys](keys).
+
+mod keys;
 
 use std::ops::{Bound, Range, RangeBounds};
 
 use smallvec::SmallVec;
 use tree::gather;
 
+use self::keys::{Held, Value, by_member, ordinal};
 use crate::collection::{Collection, Key, Order, SEARCH_COST, Type, Write, Writes};
-use crate::error::{Error, MEMBER_BYTES_MAX, Result, ensure};
+use crate::error::{ELEMENT_BYTES_MAX, Error, Result, ensure};
 use crate::members::{self, BY_MEMBER, Draw, ONE_PAGE_MAX, PREFIX_BYTES, Page};
 
-const BY_SCORE: u8 = 0;
 const HEADER: &[u8] = &[Type::SortedSet as u8];
-const SIGN: u64 = 1 << 63;
 
 /// A member and its score.
 pub type Scored = (Vec<u8>, f64);
-
-/// A score's bytes, or none.
-type Value = SmallVec<[u8; 8]>;
-
-/// Both zeros are the same score.
-fn ordinal(score: f64) -> u64 {
-    if score < 0.0 { !score.to_bits() } else { score.to_bits() | SIGN }
-}
-
-fn score_in(bytes: &[u8]) -> Option<f64> {
-    let ordinal = u64::from_be_bytes(bytes.try_into().ok()?);
-    Some(f64::from_bits(if ordinal & SIGN == 0 { !ordinal } else { ordinal ^ SIGN }))
-}
-
-fn key_at(ordinal: u64, member: &[u8]) -> Key {
-    let mut key = Key::with_capacity(9 + member.len());
-    key.push(BY_SCORE);
-    key.extend_from_slice(&ordinal.to_be_bytes());
-    key.extend_from_slice(member);
-    key
-}
-
-fn scored(member: &[u8], score: &[u8]) -> Option<Scored> {
-    Some((member.to_vec(), score_in(score)?))
-}
 
 /// What a change of scores did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,26 +47,26 @@ impl<'a> SortedSet<'a> {
 
     /// A member's score.
     pub fn score(&self, member: impl AsRef<[u8]>) -> Result<Option<f64>> {
-        self.score_at(&members::key_of(member.as_ref()))?
+        Ok(self.held_at(&by_member(member.as_ref()))??.map(|held| held.score))
     }
 
-    fn score_at(&self, key: &[u8]) -> tree::Result<Result<Option<f64>>> {
-        Ok(self.0.root.read(self.0.nodes, key, |value| score_in(value).ok_or(Error::MALFORMED))?.transpose())
+    /// `name` is a key by member.
+    fn held_at(&self, name: &[u8]) -> tree::Result<Result<Option<Held>>> {
+        let read = |value: &[u8]| Held::of(&name[PREFIX_BYTES..], value).ok_or(Error::MALFORMED);
+        Ok(self.0.root.read(self.0.nodes, name, read)?.transpose())
     }
 
     /// The score of each of these.
     pub fn scores(&self, members: &[impl AsRef<[u8]>]) -> Result<Vec<Option<f64>>> {
-        self.0.read_members(members, |value| score_in(value).ok_or(Error::MALFORMED))
+        self.0.spend(members.len() as u64, SEARCH_COST)?;
+        let held: Result<Vec<_>> = gather(members.iter().map(|it| self.held_at(&by_member(it.as_ref()))))?;
+        Ok(held?.into_iter().map(|held| Some(held?.score)).collect())
     }
 
     /// A member's rank and score.
     pub fn rank(&self, member: impl AsRef<[u8]>) -> Result<Option<(u64, f64)>> {
-        let Some(score) = self.score(&member)? else { return Ok(None) };
-        Ok(Some((self.rank_at(ordinal(score), member.as_ref())?, score)))
-    }
-
-    fn rank_at(&self, ordinal: u64, member: &[u8]) -> Result<u64> {
-        Ok(self.0.root.rank(self.0.nodes, &key_at(ordinal, member))?)
+        let Some(Held { score, key }) = self.held_at(&by_member(member.as_ref()))?? else { return Ok(None) };
+        Ok(Some((self.0.root.rank(self.0.nodes, &key)?, score)))
     }
 
     /// The ranks of the members whose scores are within `bounds`.
@@ -105,7 +76,7 @@ impl<'a> SortedSet<'a> {
                 (f64::NEG_INFINITY, false) => Ok(0),
                 (f64::INFINITY, true) => Ok(self.len()),
                 _ if score.is_nan() => Err(Error::NotANumber),
-                _ => self.rank_at(ordinal(score) + u64::from(is_after), &[]),
+                _ => self.0.rank_at(ordinal(score) + u64::from(is_after), &[]),
             }
         })
     }
@@ -118,7 +89,7 @@ impl<'a> SortedSet<'a> {
         self.ranks_within(start, end, |member, is_after| {
             let bound = [member, if is_after { &[0] } else { &[] }].concat();
             if lowest == highest {
-                return self.rank_at(ordinal(lowest), &bound);
+                return self.0.rank_at(ordinal(lowest), &bound);
             }
             let mut ranks = 0..self.len();
             while !ranks.is_empty() {
@@ -151,10 +122,12 @@ impl<'a> SortedSet<'a> {
 
     /// The members with these ranks. Ranks past the last are ignored.
     pub fn range(&self, ranks: Range<u64>, order: Order) -> Result<Vec<Scored>> {
-        self.0.walk(ranks.start..ranks.end.min(self.len()), order, false, |key, _| {
-            let (score, member) = key.strip_prefix(&[BY_SCORE])?.split_at_checked(8)?;
-            scored(member, score)
-        })
+        self.0.walk(ranks.start..ranks.end.min(self.len()), order, true, keys::scored)
+    }
+
+    /// The same in ascending order, each with its key by score.
+    fn keyed_range(&self, ranks: Range<u64>) -> Result<Vec<(Key, Scored)>> {
+        self.0.walk(ranks, Order::Ascending, true, |key, rest| Some((key.into(), keys::scored(key, rest)?)))
     }
 
     /// About `count` members, from `cursor` on.
@@ -162,13 +135,14 @@ impl<'a> SortedSet<'a> {
         if cursor == 0 && self.len() <= ONE_PAGE_MAX {
             return Ok(Page { next: 0, items: self.range(0..self.len(), Order::Ascending)? });
         }
-        self.0.scan_members(self.len()..2 * self.len(), cursor, count, scored)
+        let pair = |name: &[u8], value: &[u8]| Some((name.to_vec(), value.to_vec()));
+        let Page { next, items } = self.0.scan_members(self.len()..2 * self.len(), cursor, count, pair)?;
+        Ok(Page { next, items: self.0.resolve(items)? })
     }
 
     /// Members chosen by chance, each as likely as any other.
     pub fn sample(&self, draw: Draw) -> Result<Vec<Scored>> {
-        let drawn = self.0.draw_members(self.len()..2 * self.len(), draw, true)?.into_iter();
-        drawn.map(|(member, score)| Ok((member, score_in(&score).ok_or(Error::MALFORMED)?))).collect()
+        self.0.resolve(self.0.draw_members(self.len()..2 * self.len(), draw, true)?)
     }
 
     /// Gives each member its score.
@@ -212,26 +186,33 @@ impl<'a> SortedSet<'a> {
         mut next: impl FnMut(Option<f64>, f64) -> Option<f64>,
     ) -> Result<()> {
         self.0.spend(members.len() as u64, SEARCH_COST)?;
-        let keyed = members::sorted(members);
-        let groups = keyed.chunk_by(|left, right| left.0 == right.0);
-        let olds: Result<SmallVec<[_; 1]>> = gather(groups.clone().map(|group| self.score_at(&group[0].0)))?;
+        let named = members::sorted(members.map(|(member, given)| (member, (member, given))), by_member);
+        let groups = named.chunk_by(|left, right| left.0 == right.0);
+        let olds: Result<SmallVec<[_; 1]>> = gather(groups.clone().map(|group| self.held_at(&group[0].0)))?;
         let mut writes = Writes::<Value>::new();
+        let (mut placed, mut names) = (SmallVec::<[_; 1]>::new(), SmallVec::<[_; 1]>::new());
         for (group, old) in groups.zip(olds?) {
-            let (key, new) = (&group[0].0, group.iter().fold(old, |score, (_, given)| next(score, *given)));
-            let member = &key[PREFIX_BYTES..];
-            if new != old {
-                ensure(member.len() <= MEMBER_BYTES_MAX, Error::LONG_MEMBER)?;
+            let ((name, (member, _)), old_score) = (&group[0], old.as_ref().map(|held| held.score));
+            let new = group.iter().fold(old_score, |score, (_, (_, given))| next(score, *given));
+            if new != old_score {
+                ensure(member.len() <= ELEMENT_BYTES_MAX, Error::LONG_ELEMENT)?;
                 ensure(!new.is_some_and(f64::is_nan), Error::NotANumber)?;
-                let (old, new) = (old.map(ordinal), new.map(ordinal));
-                let value = new.map(|new| new.to_be_bytes().into());
-                writes.extend(old.map(|old| Write::removal(key_at(old, member))));
-                writes.extend(new.map(|new| Write {
-                    key: key_at(new, member),
-                    value: Some(Value::new()),
-                    was_there: false,
-                }));
-                writes.push(Write { key: Key::from_slice(key), value, was_there: old.is_some() });
+                writes.extend(old.map(|held| Write::removal(held.key)));
+                match new {
+                    Some(new) => {
+                        placed.push((ordinal(new), *member));
+                        names.push((Key::from_slice(name), old_score.is_some()));
+                    }
+                    None => writes.push(Write::removal(Key::from_slice(name))),
+                }
             }
+        }
+        // Before anything is copied, or searched for.
+        self.0.ensure_room(0, placed.iter().map(|(_, member)| member.len()).sum())?;
+        for ((key, (_, member)), (name, was_there)) in
+            self.0.new_keys(&placed)?.into_iter().zip(placed).zip(names)
+        {
+            writes.extend(keys::writes(member, key, name, was_there));
         }
         self.0.write(HEADER, writes)
     }
@@ -239,16 +220,14 @@ impl<'a> SortedSet<'a> {
     /// Removes the first `count` members in this order, and returns them.
     pub fn pop(&mut self, count: u64, order: Order) -> Result<Vec<Scored>> {
         let ranks = order.narrow(0..self.len(), 0, count);
-        let mut members = self.range(ranks.clone(), Order::Ascending)?;
+        let members = self.keyed_range(ranks.clone())?;
         if members.len() as u64 == self.len() {
             self.0.clear()?;
         } else {
             self.remove_neighbours(ranks, &members)?;
         }
-        if order == Order::Descending {
-            members.reverse();
-        }
-        Ok(members)
+        let mut members = members.into_iter().map(|(_, member)| member);
+        Ok(std::iter::from_fn(|| order.next(&mut members)).collect())
     }
 
     /// Removes the members with these ranks, and says how many there were.
@@ -256,35 +235,48 @@ impl<'a> SortedSet<'a> {
         let len = self.len();
         let ranks = ranks.start..ranks.end.min(len);
         let count = ranks.end.saturating_sub(ranks.start);
-        // A member that goes costs one write, and one that is put back costs two.
-        if count <= 2 * (len - count) {
-            self.0.ensure_room(count, count as usize * PREFIX_BYTES)?;
-            self.remove_neighbours(ranks.clone(), &self.range(ranks, Order::Ascending)?)?;
-            return Ok(count);
+        // A member that goes costs one write, and one that is put back costs two. But those may be long.
+        if count > 2 * (len - count) {
+            match self.keep_all_but(ranks.clone()) {
+                Err(Error::MANY_CHANGES) => {}
+                outcome => return outcome.map(|()| count),
+            }
         }
-        self.0.ensure_room(2 * (len - count), 2 * (len - count) as usize * PREFIX_BYTES)?;
-        let kept =
-            [self.range(0..ranks.start, Order::Ascending)?, self.range(ranks.end..len, Order::Ascending)?];
-        let writes = kept.iter().flatten().flat_map(|(member, score)| {
-            let by_member = (members::key_of(member), ordinal(*score).to_be_bytes().into());
-            [(key_at(ordinal(*score), member), Value::new()), by_member].map(|(key, value)| Write {
-                key,
-                value: Some(value),
-                was_there: false,
-            })
-        });
-        self.0.trim_and_write(Some((Bound::Unbounded, Bound::Unbounded)), HEADER, writes.collect())?;
-        Ok(count)
+        self.0.ensure_room(count, count as usize * PREFIX_BYTES)?;
+        self.remove_neighbours(ranks.clone(), &self.keyed_range(ranks)?).map(|()| count)
+    }
+
+    /// Removes everything, and puts back the members that have other ranks than these.
+    fn keep_all_but(&mut self, ranks: Range<u64>) -> Result<()> {
+        let (len, mut bytes) = (self.len(), 0);
+        let count = 2 * (len - (ranks.end - ranks.start));
+        self.0.ensure_room(count, count as usize * PREFIX_BYTES)?;
+        let mut put_back = |key: &[u8], rest: &[u8]| {
+            bytes += key.len() + rest.len();
+            self.0.ensure_room(count, bytes)?;
+            let (member, _) = keys::scored(key, rest).ok_or(Error::MALFORMED)?;
+            Ok(keys::writes(&member, key.into(), by_member(&member), false))
+        };
+        let mut kept = self.0.try_walk(0..ranks.start, Order::Ascending, true, &mut put_back)?;
+        kept.extend(self.0.try_walk(ranks.end..len, Order::Ascending, true, &mut put_back)?);
+        self.0.trim_and_write(
+            Some((Bound::Unbounded, Bound::Unbounded)),
+            HEADER,
+            kept.into_iter().flatten().collect(),
+        )
     }
 
     /// `members` ascend, and are all that have these ranks.
-    fn remove_neighbours(&mut self, ranks: Range<u64>, members: &[Scored]) -> Result<()> {
-        let (Some(first), Some(last)) = (members.first(), members.last()) else { return Ok(()) };
-        let bound = |(member, score): &Scored| Bound::Included(key_at(ordinal(*score), member).to_vec());
+    fn remove_neighbours(&mut self, ranks: Range<u64>, members: &[(Key, Scored)]) -> Result<()> {
+        let (Some((first, _)), Some((last, _))) = (members.first(), members.last()) else { return Ok(()) };
         // Trims that reach an end of the index join up, so a run of pops leaves one in the root.
-        let start = if ranks.start == 0 { Bound::Unbounded } else { bound(first) };
-        let end = if ranks.end == self.len() { Bound::Excluded(vec![BY_MEMBER]) } else { bound(last) };
-        let removals = members.iter().map(|(member, _)| Write::<Value>::removal(members::key_of(member)));
+        let start = if ranks.start == 0 { Bound::Unbounded } else { Bound::Included(first.to_vec()) };
+        let end = if ranks.end == self.len() {
+            Bound::Excluded(vec![BY_MEMBER])
+        } else {
+            Bound::Included(last.to_vec())
+        };
+        let removals = members.iter().map(|(_, (member, _))| Write::<Value>::removal(by_member(member)));
         self.0.trim_and_write(Some((start, end)), HEADER, removals.collect())
     }
 }

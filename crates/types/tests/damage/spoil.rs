@@ -37,6 +37,7 @@ fn use_as(kind: Type, root: &mut Root, nodes: &Nodes, round: usize) -> Result<()
         Type::SortedSet => {
             let mut set = SortedSet::open(collection)?;
             set.add(&Vec::from_iter(words.iter().map(|word| (word, word.len() as f64))))?;
+            set.add(&[(format!("{:520}", round * 5 % 8), 20.0)]).and(set.scan(1 << 30, 10))?;
             set.increment("00", 1.0).and(set.rank("00")).and(set.sample(draw))?;
             set.range(set.ranks_by_member(Bound::Excluded(b"1"), Bound::Unbounded)?, Order::Descending)?;
             set.remove_range(set.ranks_by_score(4.0..5.0)?).and(set.pop(1, Order::Ascending)).map(drop)
