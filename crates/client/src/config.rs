@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use replica::Timing;
 
+use crate::node_cache::NodeCache;
+
 /// The settings of a [`Client`](crate::Client) or [`Server`](crate::Server). No setting here can make an
 /// answer wrong.
 #[derive(Clone, Debug)]
@@ -13,6 +15,8 @@ pub struct Config {
     /// The memory for values that are read again and again. A cached value is checked at each get, so it
     /// is never stale.
     pub cache_bytes: usize,
+    /// The memory for large collections. The default is 256 MiB. Clones of a config share it.
+    pub node_cache: NodeCache,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
     /// Servers combine their increments of a counter once one has lost this many races.
@@ -26,6 +30,7 @@ impl Default for Config {
         Config {
             timeout: Duration::from_secs(2),
             cache_bytes: 32 << 20,
+            node_cache: NodeCache::new(256 << 20),
             calls_max: 16 << 10,
             combine_after_races: 2,
             timing: Timing::default(),

@@ -2,6 +2,7 @@
 //!
 //! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, and reads each bucket once.
 
+mod collections;
 mod notices;
 
 use std::collections::BTreeSet;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use fabric::Time;
 use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
-use layout::{Bucket, CutId, Entry, Role, TransactionId, at_cut};
+use layout::{Bucket, CutId, Entry, Role, TransactionId, ValueKind, at_cut};
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::register::Asker;
 use replica::{Retry, Step};
@@ -64,7 +65,8 @@ pub enum ExportError {
     Stopped,
 }
 
-/// Hands every key to `take` once, until that returns false or `stop` ends. `timeout` is for each read.
+/// Hands every key to `take` once, until that returns false or `stop` ends. A collection comes as its
+/// [pieces](crate::collections::pieces), one after another. `timeout` is for each read.
 pub async fn run(
     shared: &Rc<Shared>,
     depth: usize,
@@ -115,24 +117,36 @@ impl Reader<'_> {
         let mut cursor = None;
         while cursor != Some(0) {
             let page = async |deadline| {
-                let read = async |bucket| self.bucket(bucket, deadline).await;
+                let read = async |bucket| self.bucket(bucket, deadline, |entry| !entry.is_hidden()).await;
                 scan::page_of(self.shared, Asker::Export, cursor.unwrap_or(0), depth, deadline, read).await
             };
             let (next, items) = self.patiently(page).await?;
-            if !items.into_iter().all(|(key, item)| take(key, item)) {
-                return Err(ExportError::Stopped);
+            for (key, item) in items {
+                let goes_on = match item.kind {
+                    ValueKind::COLLECTION => Box::pin(self.collection(key, item, &mut take)).await?,
+                    _ => take(key, item),
+                };
+                if !goes_on {
+                    return Err(ExportError::Stopped);
+                }
             }
             cursor = Some(next);
         }
         Ok(())
     }
 
-    /// The keys that a bucket had at the cut, with the changes of each transaction that had committed by then.
-    async fn bucket(self, bucket: Bucket, deadline: Time) -> Result<Vec<(Bytes, Item)>, Error> {
+    /// Some of the keys that a bucket had at the cut, with the changes of each transaction that had committed by then.
+    async fn bucket(
+        self,
+        bucket: Bucket,
+        deadline: Time,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<(Bytes, Item)>, Error> {
         let (node, listing) = (&self.shared.node, Listing::new(self.shared, deadline));
         let read = async |step: &Step| {
             let (source, entries) = scan::committed_entries(step, &listing, Asker::Export).await?;
-            let entries = at_cut(&entries, self.cut);
+            let mut entries = at_cut(&entries, self.cut);
+            entries.retain(|entry| is_wanted(entry));
             let those =
                 |is_wanted: fn(&Entry) -> bool| Vec::from_iter(entries.iter().copied().filter(is_wanted));
             let intents = those(|entry| entry.effect() == Some(Effect::Replace));

@@ -19,6 +19,7 @@ use replica::Node;
 use crate::call::{Origin, Trail};
 use crate::config::Config;
 use crate::error::Error;
+use crate::node_cache::NodeCache;
 use crate::once::{Terms, once, with_result};
 use crate::recall::Recall;
 use crate::shared::Shared;
@@ -559,7 +560,8 @@ pub struct Janitor(pub(crate) Rc<Shared>);
 impl Janitor {
     /// A node has one janitor at a time, and no [`Server`](crate::Server).
     pub fn new(node: Rc<Node>) -> Janitor {
-        Janitor(Shared::new(node, &Config { cache_bytes: 0, ..Config::default() }, crate::write::enqueue))
+        let config = Config { cache_bytes: 0, node_cache: NodeCache::new(32 << 20), ..Config::default() };
+        Janitor(Shared::new(node, &config, crate::write::enqueue))
     }
 
     /// Ends the transactions that have an intent on `key` or are anchored at it, if they are `timeout` older than their

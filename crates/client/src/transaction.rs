@@ -77,6 +77,11 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// For a change of which nothing is known.
+    pub fn all() -> Reading {
+        Reading { values: true, may_write: true, may_keep: Box::new(|_| true) }
+    }
+
     /// The update is within the limits, but its caller has no memory for it now.
     pub const REFUSED: Error = Error::Invalid("no memory was granted for the values of an update");
 }

@@ -24,13 +24,13 @@ pub const TAG_VALUE_BYTES_MAX: usize = 8 << 20;
 /// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Item {
-    /// The bytes that were stored.
+    /// The bytes that were stored, if it is a string. Read any other kind by the calls of [`typed`](crate::typed).
     pub value: Bytes,
     /// Names this write of the key, for [`Condition::At`].
     pub version: Version,
     /// When the key expires, if ever.
     pub expires_at: Option<SystemTime>,
-    /// A string, unless a Redis client has made the key a hash.
+    /// A string, a small hash or another collection.
     pub kind: ValueKind,
 }
 

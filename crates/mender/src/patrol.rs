@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use client::internal::Janitor;
+use client::internal::{Janitor, Pruner};
 use fabric::{Flush, Time};
 use futures::future::join_all;
 use futures::lock::Mutex;
@@ -40,6 +40,7 @@ const STRETCHES_PER_TAKE_MAX: usize = 64;
 struct Beat<'a> {
     kit: Kit<'a>,
     janitor: &'a Janitor,
+    pruner: &'a Pruner,
     patrol: Patrol,
     /// Which of the board's words is the patrol's.
     index: usize,
@@ -59,9 +60,11 @@ struct Beat<'a> {
 /// Runs for ever. Only the first worker of a mender `counts_passes`.
 pub async fn run(kit: Kit<'_>, counts_passes: bool) {
     let janitor = &Janitor::new(kit.node.clone());
+    let pruner = &Pruner::new(janitor);
     let beat = |(index, patrol)| Beat {
         kit,
         janitor,
+        pruner,
         patrol,
         index,
         word: Cell::default(),
@@ -81,7 +84,8 @@ pub async fn run(kit: Kit<'_>, counts_passes: bool) {
             kit.node.context.host.sleep_to_beat(kit.config.scrub_rest.min(kit.config.patience) / 4).await;
         }
     };
-    futures::join!(watch, join_all(beats.iter().map(|beat| beat.keep_walking(counts_passes))));
+    let walks = join_all(beats.iter().map(|beat| beat.keep_walking(counts_passes)));
+    futures::join!(watch, walks, reap::keep_pruning(kit, pruner));
 }
 
 /// The lease on the box that has the patrols' words. Workers that choose different ones only do the work twice.
@@ -167,7 +171,7 @@ impl Beat<'_> {
                 // The word may be that of a worker with a newer map, and so more buckets.
                 let finding = match self.patrol {
                     _ if !self.kit.node.map().contains(first) => Finding::Some,
-                    Patrol::Reap => reap::stretch(self.kit, self.janitor, first).await,
+                    Patrol::Reap => reap::stretch(self.kit, (self.janitor, self.pruner), first).await,
                     Patrol::Scrub(depth) => scrub::stretch(self.kit, &self.debt, first, depth).await,
                 };
                 found.update(|found| found.max(finding));

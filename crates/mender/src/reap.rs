@@ -1,5 +1,6 @@
 //! Reaping: deleting the keys that have expired, and that nobody names again. It also tidies up after transactions whose
-//! servers have died, and drops what was kept for an export that has ended.
+//! servers have died, and drops what was kept for an export that has ended. On its way it finds the hidden keys of
+//! collections, for the [`Pruner`].
 //!
 //! A survey reads a run of slots on one replica, and then the headers of those that have a deadline, all in bulk.
 //! Only a bucket with an expired key gets a step of its own. Surveys are paced like the scrub, but what they free pays
@@ -9,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::internal::Janitor;
+use client::internal::{Janitor, Lane, Pruner};
 use fabric::Flush;
 use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
@@ -24,6 +25,11 @@ use crate::window::steps_in_flight;
 pub const STRETCH_BUCKETS: u32 = 1024;
 /// On a box that is full, each byte that is freed pays for reading this many. On an empty one it pays for one.
 const PAY_MAX: u64 = 64;
+
+/// Each byte of dead nodes pays for reading this many.
+const PRUNE_PAY: u64 = 8;
+/// To judge a node takes about this many times the work of scrubbing it.
+const SLOW_LANE_SLOWNESS: u64 = 8;
 
 /// About what tidying up an intent or a decision frees.
 const TIDIED_BYTES: u64 = 256;
@@ -57,16 +63,16 @@ pub fn lanes(node: &Node) -> usize {
 /// Reaps the buckets from `first` on, and then waits for as long as that has not paid for.
 pub async fn stretch(
     kit @ Kit { node, config, counts, .. }: Kit<'_>,
-    janitor: &Janitor,
+    (janitor, pruner): (&Janitor, &Pruner),
     first: Bucket,
 ) -> Finding {
     let host = &node.context.host;
-    let surveyed =
-        Retry::mending(node, first, config.timeout).run(async |step| survey(step, config.quiet_rest).await);
+    let surveyed = Retry::mending(node, first, config.timeout)
+        .run(async |step| survey(step, pruner, config.quiet_rest).await);
     let Ok(survey) = surveyed.await else { return Finding::Some };
     let visit = async |bucket| {
         let mut reaped = Retry::new(node, bucket, host.now() + config.timeout)
-            .run(async |step| reap(step, config.quiet_rest).await)
+            .run(async |step| reap(step, pruner, config.quiet_rest).await)
             .await
             .ok()?;
         for key in reaped.untidy.drain(..) {
@@ -91,12 +97,25 @@ pub async fn stretch(
     if is_quiet { Finding::Nothing } else { Finding::Some }
 }
 
+/// Prunes the hidden keys that surveys have come across, for ever. It has a pace of its own, so that a large collection does
+/// not hold up the reaping.
+pub async fn keep_pruning(kit: Kit<'_>, pruner: &Pruner) {
+    let keep_to = async |lane, slowness| loop {
+        let pruned = pruner.round(lane).await;
+        kit.pay(pruned.read_bytes.saturating_sub(pruned.freed_bytes * PRUNE_PAY) * slowness).await;
+        if pruned.has_put_off {
+            kit.node.context.host.sleep(kit.config.look_every()).await;
+        }
+    };
+    futures::join!(keep_to(Lane::Quick, 1), keep_to(Lane::Slow, SLOW_LANE_SLOWNESS));
+}
+
 fn is_due_by(entry: &Entry, time_ms: u64) -> bool {
     entry.role == Role::Kept || entry.expires_at_ms.is_some_and(|at| at < time_ms)
 }
 
 /// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
-async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
+async fn survey(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Survey, Fault> {
     let (geometry, first) = (step.geometry(), step.bucket);
     let choices: Vec<Replica> = (step.willing() & step.group().active()).iter().collect();
     let choice = step.context().host.random() as usize % choices.len().max(1);
@@ -136,6 +155,7 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
         match Header::parse(geometry, *bucket, *head, start) {
             Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {
                 has_more_soon |= it.state.entries.iter().any(|entry| is_due_by(entry, soon_ms));
+                pruner.note(*bucket, &it.state.entries);
             }
             Parsed::Sound(_) => due.push(*bucket),
             // It takes a step to read this one. That may be in vain, so it is charged.
@@ -152,11 +172,12 @@ async fn survey(step: &Step, soon: Duration) -> Result<Survey, Fault> {
 }
 
 /// Deletes the expired keys of the step's bucket, by an ordinary write.
-async fn reap(step: &Step, soon: Duration) -> Result<Reaped, Fault> {
+async fn reap(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Reaped, Fault> {
     register::look(step).await?;
     let plan = register::plan(step)?;
     let (source, record) = step.record_at(plan.base(), false).await?;
     let entries = &record.header.state.entries;
+    pruner.note(step.bucket, entries);
     let of_transactions = Vec::from_iter(entries.iter().filter(|it| it.is_untidy() && it.part == 0).copied());
     step.fetch(source, &of_transactions, None).await?;
     let blobs = step.blobs.take().into_iter();

@@ -129,7 +129,13 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
 }
 
 pub fn quote(geometry: &layout::Geometry, key: &[u8]) -> String {
-    if geometry.is_alias(key) { "?".into() } else { format!("\"{}\"", key.escape_ascii()) }
+    if geometry.is_alias(key) {
+        "?".into()
+    } else if geometry.hidden_label(key).is_some() {
+        "(a part of a collection, which `ppool check` names afterwards if it was needed)".into()
+    } else {
+        format!("\"{}\"", key.escape_ascii())
+    }
 }
 
 /// The key of `entry`, in quotes. If the step lacks its blob, the key may still be sound in the copy on `holder`.

@@ -332,6 +332,13 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
             "{count} entries belong to transactions that are running, or that a mender will tidy up"
         )?;
     }
+    if report.nodes > 0 {
+        let (nodes, spare) = (report.nodes, report.nodes.saturating_sub(report.live_nodes));
+        writeln!(
+            output,
+            "large collections have {nodes} nodes, of which {spare} are being written or wait to be freed"
+        )?;
+    }
     if report.lost > 0 {
         writeln!(output, "{} buckets are beyond repair; see `ppool salvage --help`", report.lost)?;
     }

@@ -7,6 +7,7 @@ mod first_put;
 mod own_thread;
 mod seat_hold;
 mod transfer;
+mod waiting_room;
 
 use std::error::Error;
 use std::path::Path;
@@ -44,5 +45,14 @@ async fn with_a_client(pool_file: &Path) -> Result<(), Box<dyn Error>> {
         assert_eq!(client.get(key).await?.expect("it was written").value, amount);
     }
     println!("ada has saved 70 of her 100");
+
+    client.delete("{gala}:room").await?;
+    client.delete("{gala}:queue").await?;
+    for (fan, lot, ahead) in [("ada", 0.7, 0), ("bob", 0.2, 0), ("cy", 0.9, 2), ("ada", 0.1, 1)] {
+        assert_eq!(waiting_room::join(&client, fan, lot).await?, Some(ahead));
+    }
+    assert_eq!(waiting_room::admit(&client, 2).await?, 2);
+    assert_eq!(client.list("{gala}:queue", |queue| queue.range(0..10)).await?, [b"bob", b"ada"]);
+    println!("bob and ada are let in, and cy waits");
     Ok(())
 }

@@ -74,7 +74,7 @@ impl Update {
             return Ok(());
         }
         // Only a call that makes something grow can be to blame.
-        if self.tier == Tier::Put {
+        if self.tier < Tier::Delete {
             self.check_values(usize::min)?;
             self.check_values(usize::max).map_err(|_| CROWDED)?;
         }
@@ -103,7 +103,8 @@ impl Update {
     fn check_values(&self, pick: fn(usize, usize) -> usize) -> Result<(), Error> {
         if self.load(pick, |_| true).entries > self.geometry.entries_max() {
             return Err(BUCKET_FULL);
-        } else if self.waives_tag_limits {
+        } else if self.waives_tag_limits || self.tier == Tier::Repair {
+            // A full tag too must take what only borrows room, or its collections could never shrink.
             return Ok(());
         }
         for keys in self.keys.chunk_by(|one, next| layout::tag(&one.0) == layout::tag(&next.0)) {

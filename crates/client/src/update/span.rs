@@ -44,6 +44,11 @@ impl Update {
         self.span.as_ref().map_or(self, |span| &span.excerpts[span.number_of(key)])
     }
 
+    /// The updates that have the keys: the excerpts, or else this one.
+    pub(super) fn parts(&self) -> &[Update] {
+        self.span.as_ref().map_or(std::slice::from_ref(self), |span| &span.excerpts)
+    }
+
     #[inline]
     pub(super) fn excerpt_of(&mut self, key: &[u8]) -> Option<&mut Update> {
         let span = self.span.as_mut()?;
@@ -87,6 +92,7 @@ impl Update {
             full: false,
             run: Ok(false),
             span: None,
+            desk: None,
             ..*self
         })
     }
@@ -112,6 +118,7 @@ impl Update {
             is_disputed: copies.iter().any(Update::has_disputed_key).into(),
             run: Ok(false),
             span: None,
+            desk: None,
             ..copies[0]
         };
         whole.span = Some(Box::new(Span { excerpts: copies, directory: directory.clone() }));

@@ -20,7 +20,9 @@ impl Household {
     pub fn of(step: &Step, rank: Rank, is_marked_unborn: bool, entries: &[Entry]) -> Household {
         let is_unborn = step.is_unborn(rank, is_marked_unborn);
         let mut household = Household { index: step.bucket.index, is_unborn, ..Household::default() };
-        for entry in entries.iter().filter(|entry| entry.part == 0 && entry.is_key() && !step.is_void(rank)) {
+        for entry in
+            entries.iter().filter(|entry| entry.is_key() && !entry.is_hidden() && !step.is_void(rank))
+        {
             let index = step.geometry().index_of(step.partition().growth.level(), entry);
             if index == step.bucket.index {
                 household.own.push(entry.fingerprint);

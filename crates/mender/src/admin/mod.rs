@@ -4,6 +4,7 @@ mod catalog;
 mod census;
 mod check;
 mod clocks;
+mod collections;
 mod common;
 mod compare;
 mod deadlock;

@@ -1,0 +1,66 @@
+# Keeping a collection's nodes
+
+The figures and trials here are of commit d7466306, or of the way to it, unless a section says otherwise. That commit has another agreement, and a gateway with commands for collections.
+
+**Problem.** [The tree](collections-tree.md) has no I/O. Somebody must store its nodes, fetch them for commands that cannot wait, and free them, while any server may die and
+any key may be overwritten, renamed or expire. A string must pay nothing for that.
+
+**Chosen:** a [layer in `client`](../crates/client/src/collections.rs), inside `Server::update`. ARCHITECTURE.md has the protocol.
+
+## Choices that were argued, not measured
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| Where is a miss dealt with? | In the update itself, so plain commands, `MULTI`, scripts and Rust programs share it. | In the gateway: the library would need a second copy. |
+| How does a command tell of a rename or a deletion? | It does not. A review compares the keys before and after the run. | A hook in each command: the next command would forget it. |
+| How is a node placed? | Two bytes at the end of its name steer its checksum to the hash slot. | A slot in the name: all that places a key would need a branch. |
+| A rename to another hash slot | It moves the root, and the nodes follow in the background. For that while the key needs two sets of boxes. | A copy within the call: ten million members do not fit in a timeout. |
+| Its tether | A list of leads, to which a rename adds before it commits. | A transaction on the tether: no bits are left for a staged hidden entry, and a rename within a tag would stop being one swap. |
+| `WATCH` and installs | The root carries the version of the last command. | An install that keeps the key's version: a transaction would then write back the older root, whose nodes are freed. |
+| Who lists a job? | A task for each key, whose updates share the commands' swaps. | The command: each would have to deal with a listing in doubt. |
+| One decoding for each swap | A server keeps its last roots by the id of their write, so a busy key is never decoded. | One queue for all connections: deadlines and recalls would be written twice. |
+| How are dead nodes found? | The reaper's survey, through the flag in the head that it reads anyway. | A walk of its own: a pool without collections would pay for it. |
+
+## What went wrong
+
+**A write starved beside another server's jobs.** Each job replaces the top, so a write with a cold cache fetched its path only to find another. The script has one of 56 steps, no cache and 150 ms.
+
+| tried | in the script |
+|---|---|
+| At the third void run, strike out the job. Its server then rests for twice the job's time. | Refused after five void runs. The rest was shorter than the fetches, and the backlog that had built up meanwhile held the write back. |
+| List a job that does nothing until the call ends, and let that call add to three times the backlog. | Some calls got through, but each void run cost 40 ms, and one ran out of time. |
+| The same at the second void run. | Still refused: it read the tree twice. |
+| The same during the first, once the call has fetched twice and another server's job is listed. | All ten calls are done, on both pools. |
+
+**That halts too eagerly, and this is open.** Three gateways each added 15,000 members to one sorted set of 100,000, on 16 connections with pipelines of 16. One gateway alone added 11,000 to 21,000 a second.
+Each row is one run, on four shared cores of a machine with a load average of 70 to 80.
+
+| a call may halt | adds a second, all three | p99, ms | the script above |
+|---|---|---|---|
+| **at once, as it does** | under 3,000: none had ended after 15 s | | passes |
+| after an eighth of its time | 3,000, in equal shares | 880 to 1,270 | fails |
+| never | 5,800, with one gateway twice as fast as the others | 180 to 1,720, of a timeout of 2,000 | not run |
+| after an eighth, or at its third fetch for one state; and the backlog is tripled only beside a job that is known to be another server's | 19,000 | 80 to 370 | fails |
+
+The last is the one to go on from. The script's pass has little margin, since one pass of serial fetches takes a third of its 150 ms. As it is, a server's own writes can also triple the backlog,
+while its first job is being listed. The cure for both is to send a collection's writes to one gateway, which is not built.
+
+**The mender took 27 to 44% of a core** beside one sorted set and one list, with the pruner reading nodes at the scrub's pace. It also freed replaced nodes before their readers had done.
+Live nodes are read at an eighth of that pace, and tethers have a lane of their own, so a dead collection does not wait behind them. One later reading, scrub included, was 20%.
+
+## Figures
+
+`valkey-benchmark -c 50 -P 16 -n 200000 -r 2000000`, in turn with Valkey 9.1 without persistence. The gateway had one thread and its thread for jobs, and was built without link-time optimisation.
+The whole pool and the load shared four cores of a machine with a load average of 94, so only the ratios mean anything. An earlier pair, with 300,000 to a million calls and a load average of 20, is in the last column.
+
+| | a second | Valkey | ratio | µs of processor, both threads | Valkey | earlier ratio |
+|---|---|---|---|---|---|---|
+| `ZADD` | 11,900 | 33,200 | 0.36 | 41 | 15 | 0.22 |
+| `ZRANK` | 45,900 | 101,200 | 0.45 | 11 | 5.5 | 0.28 |
+| `ZPOPMIN` | | | | | | 0.27 |
+| `LPUSH` | 32,400 | 241,000 | 0.13 | 15 | 1.8 | 0.16 |
+| `RPOP` | 32,700 | 125,800 | 0.26 | 14 | 3.3 | 0.20 |
+| `SETRANGE` of one byte | 40,500 | 214,800 | 0.19 | 10 | 1.8 | |
+
+The guess was that copying and encoding the root for each connection's call was the worst cost. But a command on a string of one byte takes two thirds of a push's time, and in a profile of pushes
+all copying and encoding was 13%. So the calls of one swap still encode the root one by one.
