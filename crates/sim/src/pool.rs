@@ -224,7 +224,9 @@ impl Pool {
                 hearing.watch(name);
             }
             let host = self.network.host(&node.process);
-            match Server::connect(host, &self.addresses(), self.recipe.client.clone()).await {
+            let node_cache = client::NodeCache::new(self.recipe.node_cache_bytes);
+            let config = client::Config { node_cache, ..self.recipe.client.clone() };
+            match Server::connect(host, &self.addresses(), config).await {
                 // Nothing could tell this one that its clock is wrong. So it makes no call, and connects again.
                 Ok(_) if hearing.was_alone(name, self.world.now()) => {
                     self.count("lone servers with a wrong clock", 1)

@@ -41,6 +41,8 @@ pub struct Recipe {
     pub metas: usize,
     pub menders: usize,
     pub client: client::Config,
+    /// Each server has a cache of its own, of this size.
+    pub node_cache_bytes: usize,
     pub meta: meta::Config,
     pub mender: mender::Config,
     pub mix: Mix,
@@ -152,6 +154,7 @@ impl Recipe {
         let client = client::Config {
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
+            node_cache: client::NodeCache::new(0),
             calls_max: 64,
             combine_after_races: dice.pick(&[1, 1, 2]),
             timing: timing.clone(),
@@ -216,6 +219,7 @@ impl Recipe {
             metas: dice.pick(&[1, 1, 2]),
             menders: dice.pick(&[1, 2]),
             client,
+            node_cache_bytes: 1 << 20,
             meta,
             mender,
             mix: draw_mix(dice, &geometry),

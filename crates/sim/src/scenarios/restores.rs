@@ -30,7 +30,7 @@ fn play_with_restores(
     }
 }
 
-async fn restore(pool: &Rc<Pool>, images: &Images) -> Result<(), String> {
+pub async fn restore(pool: &Rc<Pool>, images: &Images) -> Result<(), String> {
     restore_by(pool, images, false).await
 }
 
