@@ -79,7 +79,9 @@ async fn in_own_update(store: &Store, request: &Request) -> Answer {
 /// For a script whose first try began at `began_at`.
 async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answer {
     let (requests, keys) = (Arc::from([request.clone()]), distinct(request.keys()));
-    Ok(slow_lane::run(store, &requests, &keys, Some(began_at), |_| Ok(())).await?.remove(0))
+    Ok(slow_lane::run(store, &requests, &keys, needs_of(&requests), Some(began_at), |_| Ok(()))
+        .await?
+        .remove(0))
 }
 
 /// Runs one or more of the first commands, which are on one tag, in their order and in as few calls as it can. It

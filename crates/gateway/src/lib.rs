@@ -66,7 +66,7 @@ mod words;
 mod worker;
 
 pub use crate::args::{Args, Order};
-pub use crate::commands::hashes::{decode_hash, encode_hash};
+pub use crate::commands::hashes::encode_hash;
 pub use crate::commands::info::resident_bytes;
 pub use crate::connection::Delivery;
 pub use crate::helper_job::run_helper;

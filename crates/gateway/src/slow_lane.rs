@@ -13,13 +13,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fabric::Time;
 
-use crate::commands::{Request, apply_all, needs_of};
+use crate::commands::{Request, apply_all};
 use crate::draft::{Changes, Draft, Snapshot};
 use crate::helper_job::{Job, Outcome};
 use crate::helpers::Turn;
 use crate::reply::Reply;
 use crate::script_cache::Script;
-use crate::store::{Access, Footprint, Store};
+use crate::store::{Access, Footprint, Needs, Store};
 
 const ATTEMPTS_MAX: usize = 16;
 
@@ -69,13 +69,13 @@ pub async fn run(
     store: &Store,
     requests: &Arc<[Request]>,
     keys: &[Bytes],
+    needs: Needs,
     waited_since: Option<Time>,
     precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = waited_since.unwrap_or_else(|| store.worker.now());
     let helpers = &store.worker.shared.helpers;
     let job = |snapshot| Job::to_run(requests, keys, &snapshot, store.worker.shared.thread_memory.job_bytes);
-    let needs = needs_of(requests);
     let writes = needs.access == Access::Write && !keys.is_empty();
     let (check, owned) = (precondition.clone(), requests.clone());
     let change = move |draft: &mut Draft| check(draft).and_then(|()| first_try(&owned, draft, writes));

@@ -13,10 +13,10 @@ const MARKER: u8 = 0xff;
 const WORD_HEADER_BYTES: usize = 5;
 
 /// The fields that a call names, each with a value or none.
-pub(crate) type Named<'a> = IndexMap<&'a [u8], Option<&'a [u8]>>;
+pub type Named<'a> = IndexMap<&'a [u8], Option<&'a [u8]>>;
 
 /// A field without a value is left out.
-fn put_pair(encoded: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
+pub fn put_pair(encoded: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
     let Some(value) = value else { return };
     for word in [field, value] {
         encoded.push(MARKER);
@@ -25,7 +25,8 @@ fn put_pair(encoded: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
     }
 }
 
-pub(crate) fn pair_bytes(field: &[u8], value: &[u8]) -> usize {
+/// What a field and its value take.
+pub fn pair_bytes(field: &[u8], value: &[u8]) -> usize {
     2 * WORD_HEADER_BYTES + field.len() + value.len()
 }
 
@@ -41,7 +42,7 @@ pub fn pairs_in(mut encoded: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
 
 /// Sets the named fields, which add at most `new_bytes`, and removes those without a value. Also returns how many of
 /// them the hash had.
-pub(crate) fn change(stored: &[u8], mut named: Named, new_bytes: usize) -> (Vec<u8>, u64) {
+pub fn change(stored: &[u8], mut named: Named, new_bytes: usize) -> (Vec<u8>, u64) {
     let mut encoded = Vec::with_capacity(stored.len() + new_bytes);
     let (mut found, mut copied, mut start) = (0, 0, 0);
     for (field, old) in pairs_in(stored) {

@@ -1,15 +1,9 @@
-//! Commands on hashes. A hash is one value, so every change rewrites it, and it holds at most 1 MiB.
-//!
-//! ```text
-//! hash   (field | value)*, in the order in which the fields were first set
-//! word   0xff | length u32, little-endian | bytes
-//! ```
-//!
-//! The first byte keeps a hash from ever looking like a number to an increment.
+//! Commands on hashes. A hash is [one value](types::flat), so every change rewrites it, and it holds at most 1 MiB.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use client::{VALUE_BYTES_MAX, ValueKind};
 use indexmap::IndexMap;
+use types::flat::{self, Named, pair_bytes, pairs_in, put_pair};
 
 use super::floats::{BEYOND_FLOATS, Float};
 use super::strings::OVERFLOW;
@@ -18,15 +12,12 @@ use crate::glob::{self, Glob};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::{WORD_OVERHEAD_BYTES, lowercase, option_name, parse_cursor, parse_integer};
 
-const MARKER: u8 = 0xff;
-const WORD_HEADER_BYTES: usize = 5;
-
 pub const TOO_LARGE: Reply = Reply::fixed_error("ERR a hash holds at most 1 MiB; split it over several keys");
+pub const IN_A_TREE: Reply = Reply::fixed_error(
+    "ERR the library has made this a large hash, or given its fields deadlines; only the library can read or change its fields",
+);
 
 type Fields = IndexMap<Bytes, Bytes>;
-
-/// The fields that a command names, each with a value or none.
-type Named<'a> = IndexMap<&'a [u8], Option<&'a [u8]>>;
 
 /// The stored form of a hash. No field may come twice.
 pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Word)>) -> Bytes {
@@ -37,38 +28,17 @@ pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Wo
     encoded.into()
 }
 
-/// A field without a value is left out.
-fn put_pair(encoded: &mut Vec<u8>, field: &[u8], value: Option<&[u8]>) {
-    let Some(value) = value else { return };
-    for word in [field, value] {
-        encoded.put_u8(MARKER);
-        encoded.put_u32_le(word.len() as u32);
-        encoded.put_slice(word);
-    }
-}
-
-fn pair_bytes(field: &[u8], value: &[u8]) -> usize {
-    2 * WORD_HEADER_BYTES + field.len() + value.len()
-}
-
 /// The fields of a stored hash, with their values.
-pub fn decode_hash(encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
+fn decode_hash(encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
     let share = |(field, value)| (encoded.slice_ref(field), encoded.slice_ref(value));
     Vec::from_iter(pairs_in(&encoded).map(share)).into_iter()
 }
 
-/// The same without a share in the memory for each, which would take ten times as long.
-fn pairs_in(mut encoded: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let mut take_word = move || {
-        let ([_marker, length @ ..], rest) = encoded.split_first_chunk::<WORD_HEADER_BYTES>()?;
-        encoded = rest;
-        encoded.split_off(..u32::from_le_bytes(*length) as usize)
-    };
-    std::iter::from_fn(move || take_word().zip(take_word()))
-}
-
 /// An absent key is a hash without fields.
 fn read(draft: &mut Draft, key: &[u8]) -> Result<Bytes, Reply> {
+    if draft.kind(key) == Some(ValueKind::COLLECTION) && draft.type_name(key)? == "hash" {
+        return Err(IN_A_TREE);
+    }
     let stored = draft.get_kind(key, ValueKind::HASH)?.unwrap_or_default().bytes;
     // This stands for the time that it takes to go through the hash, and for one copy of it.
     Ok(if draft.spend(stored.len()) { stored } else { Bytes::new() })
@@ -97,29 +67,14 @@ fn can_search(draft: &mut Draft, stored: &[u8], named: &Named) -> bool {
 /// Sets the named fields, and removes those without a value. Returns how many of them the hash had.
 ///
 /// Keeps the key's deadline. A hash that has lost its last field is deleted.
-fn change(draft: &mut Draft, key: &[u8], stored: &[u8], mut named: Named) -> Result<usize, Reply> {
+fn change(draft: &mut Draft, key: &[u8], stored: &[u8], named: Named) -> Result<usize, Reply> {
     let new_bytes = named.iter().map(|(field, new)| new.map_or(0, |new| pair_bytes(field, new))).sum();
     if new_bytes > VALUE_BYTES_MAX {
         return Err(TOO_LARGE);
     } else if !draft.spend(new_bytes) || !can_search(draft, stored, &named) {
         return Ok(0);
     }
-    let mut encoded = Vec::with_capacity(stored.len() + new_bytes);
-    let (mut found, mut copied, mut start) = (0, 0, 0);
-    for (field, old) in pairs_in(stored) {
-        let end = start + pair_bytes(field, old);
-        if let Some(new) = named.get_mut(field) {
-            encoded.put_slice(&stored[copied..start]);
-            put_pair(&mut encoded, field, new.take());
-            found += 1;
-            copied = end;
-        }
-        start = end;
-    }
-    encoded.put_slice(&stored[copied..start]);
-    for (field, new) in named {
-        put_pair(&mut encoded, field, new);
-    }
+    let (encoded, found) = flat::change(stored, named, new_bytes);
     if encoded.len() > VALUE_BYTES_MAX {
         return Err(TOO_LARGE);
     } else if encoded.is_empty() {
@@ -128,7 +83,7 @@ fn change(draft: &mut Draft, key: &[u8], stored: &[u8], mut named: Named) -> Res
         let expires_at_ms = draft.get(key).and_then(|old| old.expires_at_ms);
         draft.store(key, Value { bytes: encoded.into(), kind: ValueKind::HASH, expires_at_ms });
     }
-    Ok(found)
+    Ok(found as usize)
 }
 
 fn set_one(draft: &mut Draft, words: &[Bytes], stored: &[u8], value: &[u8]) -> Result<usize, Reply> {

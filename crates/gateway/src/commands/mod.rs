@@ -391,6 +391,7 @@ fn is_own_limit(reply: &Reply) -> bool {
         strings::TOO_LONG,
         floats::BEYOND_FLOATS,
         hashes::TOO_LARGE,
+        hashes::IN_A_TREE,
         expiry::TOO_LATE,
         glob::TOO_LONG,
     ]

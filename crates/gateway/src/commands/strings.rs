@@ -279,7 +279,7 @@ pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Status(kind_name(draft.kind(&words[1]))))
+    Ok(Reply::Status(draft.type_name(&words[1])?))
 }
 
 /// MEMORY USAGE: the bytes of a key and its value.
@@ -295,19 +295,10 @@ pub fn memory_usage(draft: &mut Draft, words: &[Bytes]) -> Answer {
     }
     let key = &words[2];
     Ok(if draft.contains(key) {
-        Reply::Integer((key.len() + draft.value_bytes(key)) as i64)
+        Reply::Integer((key.len() + draft.value_bytes(key).max(draft.collection_bytes(key)?)) as i64)
     } else {
         Reply::Nil
     })
-}
-
-pub fn kind_name(kind: Option<ValueKind>) -> &'static str {
-    match kind {
-        None => "none",
-        Some(ValueKind::STRING) => "string",
-        Some(ValueKind::HASH) => "hash",
-        Some(_) => "unknown",
-    }
 }
 
 pub fn rename(draft: &mut Draft, words: &[Bytes]) -> Answer {
