@@ -2,11 +2,15 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
+use std::ops::Bound;
 use std::os::unix::ffi::OsStringExt;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use client::internal::Collection;
+use client::{Bytes, Server, ValueKind};
+use types::{Order, Page, Type};
 
 use crate::options::{PoolPath, parse_seconds};
 use crate::say::complain;
@@ -31,24 +35,80 @@ pub struct PutArgs {
 }
 
 pub fn get(KeyArgs { pool, key }: KeyArgs) -> Result<ExitCode> {
-    let Some(item) = pool.with_server(async |server| Ok(server.get(&key.into_vec()).await?))? else {
-        complain("no such key");
-        return Ok(ExitCode::FAILURE);
-    };
-    let mut output = io::stdout();
-    if item.kind == client::ValueKind::HASH {
-        for (field, value) in gateway::decode_hash(item.value) {
-            writeln!(output, "{} {}", field.escape_ascii(), value.escape_ascii())?;
+    let key = Bytes::from(key.into_vec());
+    pool.with_server(async |server| {
+        match server.get(&key).await? {
+            Some(item) if item.kind == ValueKind::STRING => print_string(&item.value)?,
+            Some(item) if item.kind == ValueKind::HASH => print_collection(&server, key, Type::Hash).await?,
+            Some(item) => {
+                let kind = Type::of(Collection::decode(&item.value)?.root()).ok_or(client::Error::Corrupt)?;
+                print_collection(&server, key, kind).await?;
+            }
+            None => {
+                complain("no such key");
+                return Ok(ExitCode::FAILURE);
+            }
         }
-        return Ok(ExitCode::SUCCESS);
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+/// A line for each element. It goes page by page, so it is no snapshot of a large collection that is changing.
+async fn print_collection(server: &Server, key: Bytes, kind: Type) -> Result<()> {
+    const PAGE: u64 = 50;
+    fn lines<T>(Page { next, items }: Page<T>, line: impl Fn(T) -> String) -> Page<String> {
+        Page { next, items: items.into_iter().map(line).collect() }
     }
-    output.write_all(&item.value)?;
+    fn by_rank<T>(first: u64, items: Vec<T>) -> Page<T> {
+        Page { next: if items.len() as u64 == PAGE { first + PAGE } else { 0 }, items }
+    }
+    let (mut output, mut cursor) = (io::BufWriter::new(io::stdout()), 0);
+    let mut last_id = types::stream::Id::MIN;
+    let word = |word: Vec<u8>| word.escape_ascii().to_string();
+    loop {
+        let key = key.clone();
+        let page = match kind {
+            Type::List => lines(
+                by_rank(cursor, server.list(key, move |list| list.range(cursor..cursor + PAGE)).await?),
+                word,
+            ),
+            Type::Set => lines(server.set(key, move |set| set.scan(cursor, PAGE)).await?, word),
+            Type::SortedSet => {
+                let members =
+                    server.sorted_set(key, move |set| set.range(cursor..cursor + PAGE, Order::Ascending));
+                lines(by_rank(cursor, members.await?), |(member, score)| format!("{} {score}", word(member)))
+            }
+            Type::Hash => {
+                let page = server.hash(key, move |hash| hash.scan(cursor, PAGE)).await?;
+                lines(page, |(field, value)| format!("{} {}", word(field), word(value)))
+            }
+            Type::Stream => {
+                let ids = (Bound::Excluded(last_id), Bound::Unbounded);
+                let entries =
+                    server.stream(key, move |stream| stream.range(ids, Order::Ascending, PAGE)).await?;
+                last_id = entries.last().map_or(last_id, |entry| entry.id);
+                lines(by_rank(cursor, entries), |entry| {
+                    let words = entry.fields.into_iter().flat_map(<[_; 2]>::from).map(word);
+                    format!("{} {}", entry.id, Vec::from_iter(words).join(" "))
+                })
+            }
+        };
+        page.items.iter().try_for_each(|line| writeln!(output, "{line}"))?;
+        cursor = page.next;
+        if cursor == 0 {
+            return Ok(output.flush()?);
+        }
+    }
+}
+
+fn print_string(value: &[u8]) -> io::Result<()> {
+    let mut output = io::stdout();
+    output.write_all(value)?;
     // A file or a pipe gets the exact bytes.
     if io::IsTerminal::is_terminal(&output) {
         writeln!(output)?;
     }
-    output.flush()?;
-    Ok(ExitCode::SUCCESS)
+    output.flush()
 }
 
 pub fn put(PutArgs { target: KeyArgs { pool, key }, value, ttl }: PutArgs) -> Result<()> {

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Each checksum is the CRC-64/NVME of all that precedes it but earlier checksums, so entries that are
-//! lost or out of place are noticed too.
+//! lost or out of place are noticed too. A collection has [one or more entries](super::collections).
 
 use std::io::{Read, Write};
 
@@ -17,8 +17,8 @@ use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
 use crc_fast::{CrcAlgorithm, Digest};
 
 const MAGIC: &[u8; 8] = b"PPOOLEXP";
-/// Version 1 is the same, but has only strings.
-const VERSION: u32 = 2;
+/// Earlier versions are the same, but 2 has no collections, and 1 only strings.
+const VERSION: u32 = 3;
 const END: u32 = u32::MAX;
 const KIND_SHIFT: u32 = 24;
 const DAMAGED: &str = "the export is damaged or cut short; use another copy";
@@ -102,7 +102,7 @@ impl<R: Read> Reader<R> {
             return Ok(None);
         }
         ensure!(key_bytes as usize <= KEY_BYTES_MAX && value_bytes as usize <= VALUE_BYTES_MAX, DAMAGED);
-        ensure!([ValueKind::STRING, ValueKind::HASH].contains(&kind), DAMAGED);
+        ensure!([ValueKind::STRING, ValueKind::HASH, ValueKind::COLLECTION].contains(&kind), DAMAGED);
         let key = self.read(key_bytes as usize)?;
         let value = self.read(value_bytes as usize)?;
         self.verify()?;

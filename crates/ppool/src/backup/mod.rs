@@ -1,5 +1,6 @@
 //! `export` and `import`.
 
+mod collections;
 mod file;
 mod lookahead;
 mod partial;
@@ -68,21 +69,22 @@ pub fn export(args: Args) -> Result<()> {
             let mut written = Ok(());
             let write = |key, item: Item| {
                 let expires_at_ms = item.expires_at_ms();
-                written = writer.add(&Entry { key, expires_at_ms, kind: item.kind, value: item.value });
-                bar.inc(1);
+                let entry = Entry { key, expires_at_ms, kind: item.kind, value: item.value };
+                written = writer.add(&entry);
+                bar.inc(entry.begins_key().into());
                 written.is_ok()
             };
             let stop = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).map(drop);
             let outcome = server.export_until(args.depth.into(), write, stop).await;
             written?;
-            let count = writer.finish()?;
+            writer.finish()?;
             match outcome {
                 Err(ExportError::LostTrack | ExportError::Read(client::Error::Unavailable))
                     if attempts < EXPORT_ATTEMPTS_MAX =>
                 {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
-                outcome => return Ok(outcome.map(|()| (partial, count))?),
+                outcome => return Ok(outcome.map(|()| (partial, bar.position()))?),
             }
         }
     })?;
@@ -111,9 +113,16 @@ pub fn import(ImportArgs { args, leave_out_unfit }: ImportArgs) -> Result<()> {
             bar.inc(1);
             Ok(u64::from(is_live))
         };
-        let stored = stream::iter(source.entries()?).map_ok(&import_one);
-        let total =
-            stored.try_buffer_unordered(args.depth.into()).try_fold(0, async |sum, one| Ok(sum + one));
+        let total = async {
+            let whole = source.entries()?.filter(|entry| !entry.as_ref().is_ok_and(Entry::is_partial));
+            let stored = stream::iter(whole).map_ok(&import_one).try_buffer_unordered(args.depth.into());
+            let total = stored.try_fold(0, async |sum, one| Ok(sum + one)).await?;
+            let large = match source.has_large_collections {
+                true => collections::import_large(&server, || source.entries(), &bar).await?,
+                false => 0,
+            };
+            anyhow::Ok(total + large)
+        };
         let stopped = || {
             format!("the import stopped after about {} of {count} keys, and can be run again", bar.position())
         };
@@ -172,6 +181,10 @@ async fn put(
     let (key, value) = (entry.key.clone(), entry.value.clone());
     if kind == ValueKind::STRING && manner == Manner::Replace && !waives_limits {
         return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
+    }
+    if kind == ValueKind::COLLECTION {
+        assert!(manner == Manner::Replace, "no former format has collections");
+        return server.assembler().add(&key, &value, expires_at_ms).await.map(|_| Stored::Plainly);
     }
     let keys = [key.clone()];
     let change = move |update: &mut Update| {

@@ -13,6 +13,8 @@ use super::redis_snapshot::{self, Leave};
 pub struct Source {
     file: File,
     pub is_from_redis: bool,
+    /// Some collection has several [pieces](super::collections).
+    pub has_large_collections: bool,
     /// What follows is no part of it.
     bytes_max: u64,
     /// The tags whose keys are left out, all of them.
@@ -27,7 +29,13 @@ impl Source {
         read.and_then(|_| (&file).rewind()).with_context(|| format!("cannot read {}", path.display()))?;
         let is_from_redis = start == redis_snapshot::MAGIC;
         let bytes_max = if is_from_redis { redis_snapshot::verify(&file)? } else { u64::MAX };
-        Ok(Source { file, is_from_redis, bytes_max, crowded_tags: BTreeSet::new() })
+        Ok(Source {
+            file,
+            is_from_redis,
+            has_large_collections: false,
+            bytes_max,
+            crowded_tags: BTreeSet::new(),
+        })
     }
 
     /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.

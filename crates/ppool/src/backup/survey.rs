@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX};
+use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, ValueKind};
 use fabric::Flush;
 use futures::future::join_all;
 use futures::{TryStreamExt, stream};
@@ -29,6 +29,8 @@ const SWEEPS_MAX: u32 = 3;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 /// What an entry takes in a record's header. The rest of a header takes as much.
 const ENTRY_BYTES: u64 = 56;
+/// About the least that a collection has for each of its nodes.
+const NODE_BYTES: usize = 8 << 10;
 
 /// How the keys of a file would fill an index of one level.
 struct Fill {
@@ -108,7 +110,13 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
         }
         *counts.borrow_mut().entry(kind).or_default() += 1;
     };
-    let count = source.sift(&leave)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    let (mut count, mut has_large_collections) = (0, false);
+    for entry in source.sift(&leave)? {
+        let entry = entry?;
+        count += u64::from(entry.begins_key());
+        has_large_collections |= entry.is_partial();
+    }
+    source.has_large_collections = has_large_collections;
     unsaid.take().map_or(Ok(()), Err)?;
     let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
     ensure!(
@@ -159,16 +167,28 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
     let buckets = geometry.buckets_at(level) as usize;
     let mut entries = vec![0u16; geometry.partitions as usize * buckets];
     let mut bytes = vec![0; geometry.partitions as usize];
-    let (mut fullest, mut occupied) = (0, 0);
+    let (mut fullest, mut occupied, mut nodes_so_far) = (0, 0, vec![0; geometry.partitions as usize]);
     for entry in live(server, source)? {
-        let Entry { key, value, .. } = entry?;
-        let partition = geometry.locate(&key).0.partition.0 as usize;
-        let count =
-            &mut entries[partition * buckets + geometry.index_at(level, geometry.tag_hash(&key)) as usize];
-        let is_first = u64::from(*count == 0);
-        *count = count.saturating_add(geometry.parts(value.len()) as u16);
-        (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);
-        bytes[partition] += stored_bytes(geometry, &key, value.len()) + is_first * ENTRY_BYTES;
+        let entry @ Entry { key, value, kind, .. } = &entry?;
+        let partition = geometry.locate(key).0.partition.0 as usize;
+        bytes[partition] += stored_bytes(geometry, key, value.len());
+        let mut add = |index: usize, parts: usize| {
+            let count = &mut entries[partition * buckets + index];
+            let is_first = u64::from(*count == 0);
+            *count = count.saturating_add(parts as u16);
+            (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);
+            bytes[partition] += is_first * ENTRY_BYTES;
+        };
+        let is_collection = *kind == ValueKind::COLLECTION;
+        if entry.begins_key() {
+            let index = geometry.index_at(level, geometry.tag_hash(key)) as usize;
+            add(index, if is_collection { 1 } else { geometry.parts(value.len()) });
+        }
+        // Its nodes are spread over the buckets of its partition.
+        for _ in 0..if is_collection { value.len() / NODE_BYTES } else { 0 } {
+            nodes_so_far[partition] += 1;
+            add(nodes_so_far[partition] % buckets, 1);
+        }
     }
     Ok(Fill { level, fullest, occupied_share: occupied as f64 / entries.len() as f64, bytes })
 }
@@ -235,10 +255,18 @@ async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize)
     }
     // Keys that are replaced give their room back, or an import that had stopped could not be run again.
     let geometry = &server.node().geometry;
-    let replaced_bytes = async |Entry { key, .. }: Entry| {
-        let item = patiently(|| server.get(&key)).await?;
-        let bytes = item.map_or(0, |item| stored_bytes(geometry, &key, item.value.len()) + ENTRY_BYTES);
-        Ok((geometry.locate(&key).0.partition, bytes))
+    let if_damaged = |error| if error == client::Error::Corrupt { Ok(0) } else { Err(error) };
+    let replaced_bytes = async |entry: Entry| {
+        let key = &entry.key;
+        let item = if entry.begins_key() { patiently(|| server.get(key)).await? } else { None };
+        let value_bytes = match item {
+            Some(item) if item.kind == ValueKind::COLLECTION => {
+                Some(patiently(|| server.collection_bytes(key.clone())).await.or_else(if_damaged)?)
+            }
+            item => item.map(|item| item.value.len()),
+        };
+        let bytes = value_bytes.map_or(0, |bytes| stored_bytes(geometry, key, bytes) + ENTRY_BYTES);
+        Ok((geometry.locate(key).0.partition, bytes))
     };
     let mut bytes = fill.bytes.clone();
     let mut replaced = stream::iter(live(server, source)?).map_ok(replaced_bytes).try_buffer_unordered(depth);

@@ -13,6 +13,7 @@ mod bad_sectors;
 mod bench;
 mod catalog;
 mod clocks;
+mod collections;
 mod commands_run_again;
 mod deployment;
 mod extremes;
