@@ -126,8 +126,8 @@ fn the_mender_frees_the_nodes_of_a_collection_that_has_expired_or_been_overwritt
 fn writers_that_die_amid_their_jobs_lose_nothing_and_leak_nothing() {
     play_roomy(async |pool, _| {
         let acknowledged = Rc::new(Cell::new(0));
-        // Most die before their job has ended, so on a slow pool it takes more of them to make a tree.
-        for death in 0..100 {
+        // On a slow pool none of the first twelve outlives a job. So more follow, who live longer and longer.
+        for death in 0..40u32 {
             if death >= 12 && acknowledged.get() >= 40 {
                 break;
             }
@@ -137,7 +137,8 @@ fn writers_that_die_amid_their_jobs_lose_nothing_and_leak_nothing() {
                     latest.set(write);
                 }
             };
-            in_doomed_server(pool, ms(3) + pool.world.dice.up_to(ms(20)), write).await?;
+            let life = ms(3) + pool.world.dice.up_to(ms(20) * death.saturating_sub(10).max(1));
+            in_doomed_server(pool, life, write).await?;
             pool.world.sleep(pool.world.dice.up_to(ms(300))).await;
         }
         require(has_only_live_nodes(pool).await?.nodes > 10, "no job has ended")?;
