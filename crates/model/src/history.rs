@@ -33,6 +33,8 @@ struct World {
     restores: u8,
     runs: u64,
     running: Option<Run>,
+    /// The box that the last run has done without, and the restore that it was for.
+    begun: Option<(Option<usize>, u8)>,
     /// The last run that has labelled a disk, the restore that it was for, and whether it has ended.
     told: Option<(Run, u8, bool)>,
 }
@@ -71,6 +73,7 @@ impl World {
     fn begin(&mut self, lost: Option<usize>) -> Option<()> {
         // The operator gives up the boxes that were not put back.
         all_but(lost).all(|index| self.disks[index].restore == self.restores).then_some(())?;
+        self.begun = Some((lost, self.restores));
         match Restore::next(self.stamps(lost))? {
             Restore::Refuse => return None,
             Restore::Finish(history) => {
@@ -113,7 +116,15 @@ impl Model for Restores {
 
     fn init_states(&self) -> Vec<World> {
         let disks = [Disk { stamps: COPIED, restore: 0 }; BOXES];
-        vec![World { disks, spares: [None; BOXES], restores: 0, runs: 0, running: None, told: None }]
+        vec![World {
+            disks,
+            spares: [None; BOXES],
+            restores: 0,
+            runs: 0,
+            running: None,
+            begun: None,
+            told: None,
+        }]
     }
 
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
@@ -165,10 +176,10 @@ impl Model for Restores {
                     |run: Run| world.stamps(run.lost).all(|it| it.kin(run.history) != Kin::Abandoned);
                 world.latest_run().is_none_or(is_kept)
             }),
-            Property::always("the same command can be run again", |_, world: &World| {
-                let Some((run, restore, _)) = world.told else { return true };
-                let has_its_disks = all_but(run.lost).all(|index| world.disks[index].restore == restore);
-                !has_its_disks || Restore::next(world.stamps(run.lost)) != Some(Restore::Refuse)
+            Property::always("the last command can be run again", |_, world: &World| {
+                let Some((lost, restore)) = world.begun else { return true };
+                let has_its_disks = all_but(lost).all(|index| world.disks[index].restore == restore);
+                !has_its_disks || Restore::next(world.stamps(lost)) != Some(Restore::Refuse)
             }),
             Property::sometimes("a mender leads beside a disk of the first restore", |_, world: &World| {
                 let is_of_first = |disk: &Disk| disk.restore == 1 && disk.stamps != COPIED;
