@@ -59,7 +59,7 @@ impl Ballast {
     /// would be fuller than the guide allows. Meta and a mender must be up, and no call may lack room.
     pub async fn pour(&mut self, pool: &Pool, percent: u64) -> Result<(), String> {
         let server = pool.eventually(RECOVERY_LIMIT, async || any_caller(pool)).await?.server;
-        let dice = &pool.world.dice;
+        let dice = &pool.world.dice_of("ballast");
         let length = dice.pick(&SIZES);
         let cost = |length: usize| (length + 80 * pool.plan.geometry.parts(length) + 56) as u64;
         let count = (4096 / length).clamp(1, BATCH);
@@ -131,7 +131,7 @@ async fn take_out(server: &Server, key: &Bytes, length: usize) -> Result<(), Str
 pub async fn keep_perforating(pool: &Pool, stop: impl Fn() -> bool) {
     while !stop() {
         let running = pool.network.boxes.iter().filter(|model| pool.map_on(model).is_some());
-        running.for_each(|model| pool.anatomy(model).perforate(&pool.world.dice));
+        running.for_each(|model| pool.anatomy(model).perforate(&pool.world.dice_of("holes")));
         pool.world.sleep(ms(10)).await;
     }
 }

@@ -59,7 +59,7 @@ impl SharedCatalog {
 
     /// Comes back with an old memo, or with none.
     pub fn forget(&self) {
-        let (dice, stored) = (&self.world.dice, self.memos.borrow().len());
+        let (dice, stored) = (self.world.dice_of("memos"), self.memos.borrow().len());
         self.keep_memos(if dice.one_in(2) { 0 } else { dice.below(stored) });
     }
 
@@ -82,7 +82,7 @@ impl Catalog for Candidate {
                 if catalog.leader().filter(answers).is_none_or(|leader| Rc::ptr_eq(&leader, &seat.process)) {
                     // A leader that was paused acts for a moment after it wakes.
                     let wakes_at = catalog.leader().map_or(Time::ZERO, |leader| leader.paused_until());
-                    catalog.depose(wakes_at + world.dice.any_scale(CAMPAIGN_EVERY));
+                    catalog.depose(wakes_at + world.dice_of("elections").any_scale(CAMPAIGN_EVERY));
                     seat.believes_until.set(Time::MAX);
                     catalog.leader.replace(Some(seat));
                     return;

@@ -153,7 +153,9 @@ impl Pool {
 
     /// Starts a meta or a mender with settings of its own.
     pub fn launch(self: &Rc<Self>, role: Role, recipe: &Recipe) -> Rc<Node> {
-        let (dice, id) = (&self.world.dice, self.nodes_started.get());
+        let id = self.nodes_started.get();
+        let name = format!("{role:?}{id}").to_lowercase();
+        let dice = self.world.dice_of(&format!("clock of {name}"));
         self.nodes_started.set(id + 1);
         let mut clock = Clock {
             rate: if recipe.drift { dice.within(48..=96) as u64 } else { Clock::TRUE.rate },
@@ -164,7 +166,7 @@ impl Pool {
         {
             clock.wall_skew_ms = off_ms;
         }
-        let process = Process::new(format!("{role:?}{id}").to_lowercase(), clock);
+        let process = Process::new(name, clock);
         process.machine.set(recipe.machine);
         if recipe.clock_wanders && clock.wall_skew_ms.unsigned_abs() > recipe.wall_skew_ms as u64 {
             self.operator().spawn(Box::pin(self.clone().set_clock_now_and_then(process.clone())));
@@ -199,14 +201,15 @@ impl Pool {
     /// While calls go on, sets a wrong clock right, and wrong again: by a jump, or by steps within the tolerance.
     async fn set_clock_now_and_then(self: Rc<Self>, process: Rc<Process>) {
         let (world, wrong_ms) = (&self.world, process.clock.wall_skew_ms);
+        let dice = world.dice_of(&format!("clock of {}", process.name));
         while process.is_alive() {
-            world.sleep(world.dice.up_to(ms(300))).await;
+            world.sleep(dice.up_to(ms(300))).await;
             if !self.calling.get() {
                 continue;
             }
             let from_ms = process.stepped_ms.get();
             let by_ms = if from_ms == 0 { -wrong_ms } else { wrong_ms };
-            let steps = world.dice.pick(&[1, 1000]);
+            let steps = dice.pick(&[1, 1000]);
             self.count("wrong clocks set", 1);
             for step in 1..=steps {
                 process.stepped_ms.set(from_ms + by_ms * step / steps);
@@ -241,9 +244,7 @@ impl Pool {
             .map(|_| self.workload.keep_calling(&caller, || !self.calling.get()));
         let scans = async {
             if self.recipe.scans {
-                self.scans
-                    .keep_scanning(&self.world, &caller.server, &self.calling, self.recipe.servers)
-                    .await;
+                self.scans.keep_scanning(&self.world, &caller, &self.calling, self.recipe.servers).await;
             }
         };
         let is_oldest = || self.with_role(Role::Server).first().is_some_and(|it| it.id == caller.id);

@@ -123,8 +123,10 @@ fn draw_mix(dice: &Dice, geometry: &Geometry) -> Mix {
 }
 
 impl Recipe {
-    /// A pool with the basic faults alone, for scripts to adjust.
-    pub fn draw(dice: &Dice) -> Recipe {
+    /// A pool with the basic faults alone, for scripts to adjust. Each part has dice of its own, so a setting more or less
+    /// leaves the others as they are.
+    pub fn draw(whole: &Dice) -> Recipe {
+        let dice = &whole.named("shape");
         let (boxes, partitions) = (dice.pick(&[3, 3, 3, 4, 4, 5, 6]), dice.within(1..=4) as u32);
         let geometry = Geometry {
             hash_key: [dice.word(), dice.word()],
@@ -137,6 +139,7 @@ impl Recipe {
         let servers = dice.within(2..=4);
         // Sound clocks are up to 2 s off, either way.
         let clock = client::ClockConfig { beat: ms(15), tolerance: ms(5000) };
+        let dice = &whole.named("timing");
         let timing = Timing {
             tick: ms(2),
             suspect_after: ms(dice.pick(&[5, 12])),
@@ -151,6 +154,7 @@ impl Recipe {
             export_patience: ms(600),
             clock,
         };
+        let dice = &whole.named("client");
         let client = client::Config {
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
@@ -159,6 +163,7 @@ impl Recipe {
             combine_after_races: dice.pick(&[1, 1, 2]),
             timing: timing.clone(),
         };
+        let dice = &whole.named("meta");
         let meta = meta::Config {
             poll_every: ms(dice.pick(&[8, 20])),
             idle_sweep_every: ms(dice.pick(&[10, 60, 300])),
@@ -170,6 +175,7 @@ impl Recipe {
             scans_at_once_max: dice.pick(&[2, 8]),
             clock,
         };
+        let dice = &whole.named("mender");
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
             wait_for_third: ms(dice.pick(&[500, 10, 80])),
@@ -188,6 +194,7 @@ impl Recipe {
             timeout: ms(300),
             timing,
         };
+        let dice = &whole.named("weather");
         let weather = Weather {
             late_one_in: dice.pick(&[0, 30, 300]),
             yield_one_in: dice.pick(&[0, 3, 10, 30]),
@@ -196,6 +203,7 @@ impl Recipe {
             lag: ms(dice.pick(&[10, 60, 200])),
             ..Weather::CALM
         };
+        let dice = &whole.named("the rest");
         let (faults, segments) =
             (some_of(dice, &Fault::BASIC, dice.pick(&[2, 3, 5])), dice.pick(&[28, 40, 64]));
         Recipe {
@@ -222,7 +230,7 @@ impl Recipe {
             node_cache_bytes: 1 << 20,
             meta,
             mender,
-            mix: draw_mix(dice, &geometry),
+            mix: draw_mix(&whole.named("mix"), &geometry),
             weather,
             drift: dice.one_in(3),
             wall_skew_ms: dice.pick(&[0, 0, 30, 2000]),

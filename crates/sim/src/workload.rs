@@ -145,8 +145,7 @@ impl Workload {
         Value::Token(self.tokens.get())
     }
 
-    fn draw_value(&self) -> Value {
-        let dice = self.dice();
+    fn draw_value(&self, dice: &Dice) -> Value {
         if dice.one_in(self.mix.repeat_one_in) {
             Value::Number(dice.pick(&[7, 8]))
         } else {
@@ -154,8 +153,8 @@ impl Workload {
         }
     }
 
-    fn dice(&self) -> &Dice {
-        &self.world.dice
+    fn dice_of(&self, what: &str, caller: &Caller) -> Rc<Dice> {
+        self.world.dice_of(&format!("{what} of {}", caller.process.name))
     }
 
     /// The keys of a group are judged together, so they share a count.
@@ -174,17 +173,17 @@ impl Workload {
         self.unsettled_writes(request).is_none_or(|count| count.get() < 2 + spans.min(4))
     }
 
-    fn draw(&self) -> Request {
+    fn draw(&self, dice: &Dice) -> Request {
         loop {
-            let request = self.draw_any();
+            let request = self.draw_any(dice);
             if self.unsettled(&request).is_none_or(|count| count.get() < UNSETTLED_MAX) {
                 return request;
             }
         }
     }
 
-    fn draw_any(&self) -> Request {
-        let (dice, mix) = (self.dice(), &self.mix);
+    fn draw_any(&self, dice: &Dice) -> Request {
+        let mix = &self.mix;
         let key = dice.below(if dice.one_in(mix.hot_one_in) { mix.keys.min(2) } else { mix.keys }) as Key;
         let soon_ms = || Clock::TRUE.unix_ms(self.world.now() + mix.lifetime_min) + dice.below(100) as u64;
         let expiry = || dice.one_in(mix.expiring_one_in).then(soon_ms);
@@ -192,10 +191,10 @@ impl Workload {
         let tagged = mix.group_of(key).filter(|&other| other == key || !dice.one_in(3));
         match dice.weighted(&mix.operations).unwrap_or(Operation::Get) {
             Operation::Get => Request::Get { key },
-            Operation::Put => Request::Put { key, value: self.draw_value(), expires_at_ms: expiry() },
+            Operation::Put => Request::Put { key, value: self.draw_value(dice), expires_at_ms: expiry() },
             Operation::PutIf => {
                 let condition = dice.pick(&[Condition::Absent, Condition::Present, at_version, at_version]);
-                Request::PutIf { key, value: self.draw_value(), expires_at_ms: expiry(), condition }
+                Request::PutIf { key, value: self.draw_value(dice), expires_at_ms: expiry(), condition }
             }
             Operation::Delete => Request::Delete { key, condition: Condition::Present },
             Operation::DeleteIf => Request::Delete { key, condition: at_version },
@@ -225,7 +224,7 @@ impl Workload {
                 }
             }
             Operation::Update => {
-                let put = || Change::Put { value: self.draw_value(), expires_at_ms: expiry() };
+                let put = || Change::Put { value: self.draw_value(dice), expires_at_ms: expiry() };
                 let change = || dice.pick(&[Change::Keep, Change::Delete, Change::Add(1), put(), put()]);
                 Request::Update { changes: tagged.map(|key| (key, change())).collect() }
             }
@@ -234,13 +233,14 @@ impl Workload {
 
     /// Calls at random until `stop`.
     pub async fn keep_calling(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        let dice = &self.dice_of("calls", caller);
         while !stop() {
             if self.held_back.get() {
                 self.world.sleep(Duration::from_millis(10)).await;
                 continue;
             }
-            let request = self.draw();
-            let abandons = self.may_abandon(&request) && self.dice().one_in(self.mix.abandoned_one_in);
+            let request = self.draw(dice);
+            let abandons = self.may_abandon(&request) && dice.one_in(self.mix.abandoned_one_in);
             // Where keys expire, even plain puts of unknown outcome widen the search.
             let put =
                 self.unsettled_writes(&request).filter(|_| abandons && self.unsettled(&request).is_none());
@@ -248,24 +248,25 @@ impl Workload {
             let call = self.call(caller, request);
             if abandons {
                 let first = self.history.borrow().calls.len();
-                let patience = self.world.sleep(self.dice().any_scale(Duration::from_millis(10)));
+                let patience = self.world.sleep(dice.any_scale(Duration::from_millis(10)));
                 futures::future::select(Box::pin(call), Box::pin(patience)).await;
                 let call = &mut self.history.borrow_mut().calls[first];
                 call.deadline_ns = None;
                 self.abandoned.update(|count| count + u64::from(call.returned_ns.is_none()));
                 put.filter(|_| call.returned_ns.is_some()).inspect(|count| count.update(|count| count - 1));
             } else if !matches!(call.await, Outcome::Done(_)) {
-                self.world.sleep(self.dice().up_to(self.timeout / 8)).await;
+                self.world.sleep(dice.up_to(self.timeout / 8)).await;
             }
-            self.world.sleep(self.dice().any_scale(self.mix.rest)).await;
+            self.world.sleep(dice.any_scale(self.mix.rest)).await;
         }
     }
 
     /// Asks for watermarks until `stop`. What one covers must be as durable as what a call has returned.
     pub async fn keep_glancing(&self, caller: &Caller, stop: impl Fn() -> bool) {
+        let dice = self.dice_of("glances", caller);
         while !stop() {
-            let name = self.name(self.dice().below(self.mix.keys) as Key);
-            let recency = self.dice().pick(&[Recency::Cheapest, Recency::Latest]);
+            let name = self.name(dice.below(self.mix.keys) as Key);
+            let recency = dice.pick(&[Recency::Cheapest, Recency::Latest]);
             let glance = Box::pin(caller.server.known_committed(&name, recency));
             let patience = Box::pin(self.world.sleep(self.timeout));
             if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
@@ -274,7 +275,7 @@ impl Workload {
                 self.auditor.require_durable_at(&name, watermark.rank.seq);
                 watermark.version.inspect(|last| self.auditor.require_durable(&name, last.0));
             }
-            self.world.sleep(Duration::from_millis(1) + self.dice().up_to(Duration::from_millis(20))).await;
+            self.world.sleep(Duration::from_millis(1) + dice.up_to(Duration::from_millis(20))).await;
         }
     }
 
@@ -287,7 +288,8 @@ impl Workload {
         world.note(format_args!("{name} calls #{index} {request:?}"));
         let unsettled = self.unsettled(&request).inspect(|count| count.update(|count| count + 1));
         self.is_balanced.update(|is_balanced| is_balanced && keeps_balance(&request));
-        let encode = |key, value| self.encode(key, value);
+        let dice = self.dice_of("values", caller);
+        let encode = |key, value| self.encode(&dice, key, value);
         let outcome =
             caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
         self.note_versions(&request, &outcome);
@@ -306,7 +308,8 @@ impl Workload {
         let request = Request::Get { key };
         let called_ns = stamp_ns(self.world.now());
         let index = self.history.borrow_mut().begin(caller.id, request.clone(), called_ns, None);
-        let encode = |key, value| self.encode(key, value);
+        let dice = self.dice_of("values", caller);
+        let encode = |key, value| self.encode(&dice, key, value);
         let mut outcome =
             caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
         if let Outcome::Done(Reply::Got(Some(item))) = &mut outcome {
@@ -317,14 +320,14 @@ impl Workload {
         outcome
     }
 
-    fn encode(&self, key: Key, value: Value) -> Bytes {
+    fn encode(&self, dice: &Dice, key: Key, value: Value) -> Bytes {
         if let Value::Token(token) = value
-            && self.dice().one_in(self.mix.twin_one_in)
+            && dice.one_in(self.mix.twin_one_in)
         {
             return values::encode_twin(&self.auditor.plan.geometry, key, &self.name(key), token);
         }
-        let limit = self.mix.value_bytes_max >> self.dice().pick(&[0, 0, 1, 3]);
-        value.encode(key, self.dice().below(limit + 1)).into()
+        let limit = self.mix.value_bytes_max >> dice.pick(&[0, 0, 1, 3]);
+        value.encode(key, dice.below(limit + 1)).into()
     }
 
     fn check_balance(&self, request: &Request, outcome: &Outcome) {

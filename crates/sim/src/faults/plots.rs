@@ -62,7 +62,8 @@ impl Saboteur {
     pub async fn rage(&self) {
         let (world, recipe, dice) = (&self.pool.world, &self.pool.recipe, self.dice());
         let end = world.now() + recipe.storm;
-        while world.now() < end {
+        for turn in (0..).take_while(|_| world.now() < end) {
+            dice.begin_round(turn);
             // Faults come in bursts, and so hit the recovery from the one before.
             let gap =
                 if dice.one_in(2) { dice.any_scale(recipe.fault_gap) } else { dice.up_to(recipe.fault_gap) };

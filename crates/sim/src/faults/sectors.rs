@@ -59,7 +59,7 @@ impl Saboteur {
             for _ in 0..100 {
                 world.sleep(delay / 2).await;
                 if read() != old {
-                    world.sleep(world.dice.up_to(delay * 6)).await;
+                    world.sleep(world.dice_of("sectors").up_to(delay * 6)).await;
                     world.note(format_args!("=== {sector:?} goes back"));
                     return model.overwrite(sector.start, &old);
                 }

@@ -119,7 +119,7 @@ impl QueuePair<'_> {
 
     /// Runs or defers each request of a frame. False if the connection has ended amid it.
     async fn begin(&mut self, frame: &[u8]) -> Result<bool, Refusal> {
-        let (network, dice) = (self.network, &self.network.world.dice);
+        let (network, dice) = (self.network, &self.connection.dice);
         let (pass, verbs) = wire::open_request(frame)?;
         let verbs: Vec<Verb> = verbs.collect::<Result<_, _>>()?;
         let frame = self.answered + self.replies.len();
@@ -150,7 +150,7 @@ impl QueuePair<'_> {
             let serial = self.target.medium.borrow().serial();
             let late = |due| Late { frame, pass, verb, reply_at, serial, due };
             if verb.changes_lease(&self.target.greeting()) {
-                self.for_agent.push_back(late(network.late_until()));
+                self.for_agent.push_back(late(network.late_until(self.connection)));
             } else if let Some(due) = self.lateness_of(&verb) {
                 self.late.push_back(late(due));
             } else {
@@ -170,7 +170,7 @@ impl QueuePair<'_> {
         if matches!(verb, Verb::Read { .. }) && !self.late.is_empty() {
             return Some(network.world.now());
         }
-        network.world.dice.one_in(self.card.late_one_in).then(|| network.late_until())
+        self.connection.dice.one_in(self.card.late_one_in).then(|| network.late_until(self.connection))
     }
 
     fn note_passing(&self) {
@@ -206,14 +206,14 @@ impl QueuePair<'_> {
         reply_at: usize,
         serial: u64,
     ) -> Result<(), Refusal> {
-        let (network, target, sender) = (self.network, self.target, &self.connection.requests.from);
+        let (network, target) = (self.network, self.target);
         let (address, length) = verb.span();
         if self.is_undone_by_a_cas(&verb) {
             network.count("card: writes lost to a CAS");
             return target.admit(pass, &verb);
         }
         let answer = &mut self.replies[frame - self.answered][PREFIX_BYTES + reply_at..];
-        target.perform(network, sender, pass, verb, answer, &mut Vec::new()).await?;
+        target.perform(network, self.connection, pass, verb, answer, &mut Vec::new()).await?;
         match verb {
             Verb::Flush { .. } => {
                 target.settle(network, &mut vec![Owed::new(address, length, serial)], |_| true).await;

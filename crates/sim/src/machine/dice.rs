@@ -5,19 +5,37 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// SplitMix64, spelled out so that no library upgrade changes what a seed means.
-pub struct Dice(Cell<u64>);
+pub struct Dice {
+    seed: u64,
+    state: Cell<u64>,
+}
+
+fn mix(word: u64) -> u64 {
+    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}
+
+const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
-        Dice(Cell::new(Dice(Cell::new(seed)).word()))
+        Dice { seed, state: Cell::new(mix(seed.wrapping_add(GAMMA))) }
+    }
+
+    /// Other dice, which depend only on the seed of these and on `name`.
+    pub fn named(&self, name: &str) -> Dice {
+        Dice::new(name.bytes().fold(self.seed, |seed, byte| mix(seed.wrapping_add(GAMMA)) ^ u64::from(byte)))
+    }
+
+    /// From here on the draws depend only on the seed and on `round`, however many came before.
+    pub fn begin_round(&self, round: u64) {
+        self.state.set(mix(mix(!self.seed) ^ round));
     }
 
     pub fn word(&self) -> u64 {
-        self.0.set(self.0.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
-        let word = self.0.get();
-        let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        word ^ word >> 31
+        self.state.update(|state| state.wrapping_add(GAMMA));
+        mix(self.state.get())
     }
 
     pub fn below(&self, limit: usize) -> usize {

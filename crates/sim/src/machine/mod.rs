@@ -6,6 +6,8 @@ mod medium;
 mod model_box;
 mod network;
 mod serving;
+#[cfg(test)]
+mod tests;
 mod world;
 
 pub use dice::Dice;

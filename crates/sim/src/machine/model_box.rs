@@ -118,8 +118,8 @@ impl ModelBox {
     }
 
     pub fn boot(&self, world: &World) {
-        let greeting =
-            Greeting { boot: BootId::new(self.origin.get(), world.dice.word()), ..self.greeting() };
+        let dice = world.dice_of(&format!("boots of {}", self.address));
+        let greeting = Greeting { boot: BootId::new(self.origin.get(), dice.word()), ..self.greeting() };
         self.greeting.set(greeting);
         self.booted_at.set(world.now());
         self.scratch.replace(vec![0; greeting.scratch_bytes as usize]);
@@ -131,7 +131,9 @@ impl ModelBox {
             self.stops.update(|stops| stops + 1);
         }
         world.kill(&self.process());
-        self.medium.borrow_mut().lose_power(&world.dice);
+        let dice = world.dice_of(&format!("power losses of {}", self.address));
+        dice.begin_round(self.stops.get() as u64);
+        self.medium.borrow_mut().lose_power(&dice);
     }
 
     /// Looks at either address space, as no node can.

@@ -14,7 +14,7 @@ use fabric::card::Request;
 use fabric::wire::{self, Refusal, Verb};
 use fabric::{ClockId, ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
-use super::{Access, ModelBox, Observer, Process, World};
+use super::{Access, Dice, ModelBox, Observer, Process, World};
 
 pub const CONNECT_LIMIT: Duration = Duration::from_millis(40);
 
@@ -59,6 +59,7 @@ struct Cut {
 pub(super) struct Pipe {
     pub from: Rc<Process>,
     to: Rc<Process>,
+    dice: Rc<Dice>,
     queue: RefCell<VecDeque<(Time, Option<Vec<u8>>)>>,
     idle_receiver: Cell<Option<Waker>>,
     armed_for: Cell<Time>,
@@ -68,6 +69,8 @@ pub(super) struct Pipe {
 pub(super) struct Connection {
     pub requests: Pipe,
     replies: Pipe,
+    /// For the liberties that the box takes with its verbs.
+    pub dice: Rc<Dice>,
 }
 
 /// One end's hold on a connection. Dropping it closes the direction in which that end sends.
@@ -101,9 +104,10 @@ pub struct Network {
 type Delay = Box<dyn Fn(&Access) -> Option<Time>>;
 
 impl Pipe {
-    fn new(from: &Rc<Process>, to: &Rc<Process>) -> Pipe {
+    fn new(world: &World, from: &Rc<Process>, to: &Rc<Process>) -> Pipe {
         let (queue, idle_receiver, armed_for, is_closed) = Default::default();
-        Pipe { from: from.clone(), to: to.clone(), queue, idle_receiver, armed_for, is_closed }
+        let dice = world.dice_of(&format!("frames from {} to {}", from.name, to.name));
+        Pipe { from: from.clone(), to: to.clone(), dice, queue, idle_receiver, armed_for, is_closed }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -111,12 +115,12 @@ impl Pipe {
     }
 
     fn send(&self, network: &Network, frame: Option<Vec<u8>>) {
-        let (world, weather) = (&network.world, network.weather());
+        let (world, dice, weather) = (&network.world, &self.dice, network.weather());
         let least = if weather.is_steady { weather.delay } else { weather.delay / 4 };
-        let mut due = world.now() + least + world.dice.up_to(weather.delay - least);
+        let mut due = world.now() + least + dice.up_to(weather.delay - least);
         // A machine that loses power says no goodbye, so the other end may take long to notice.
-        if world.dice.one_in(weather.late_one_in) || (!self.from.is_alive() && world.dice.one_in(2)) {
-            due += world.dice.any_scale(weather.lag);
+        if dice.one_in(weather.late_one_in) || (!self.from.is_alive() && dice.one_in(2)) {
+            due += dice.any_scale(weather.lag);
         }
         // A greeting is spared, for the limit on it is far shorter here than on a real network.
         if frame.as_ref().is_some_and(|it| !it.is_empty()) {
@@ -134,7 +138,7 @@ impl Pipe {
     fn close(&self, network: &Network, lossy: bool) {
         let mut queue = self.queue.borrow_mut();
         if lossy {
-            let kept = network.world.dice.below(queue.len() + 1);
+            let kept = self.dice.below(queue.len() + 1);
             queue.truncate(kept);
         }
         drop(queue);
@@ -201,7 +205,11 @@ impl Network {
     }
 
     pub fn host(self: &Rc<Self>, process: &Rc<Process>) -> Rc<dyn Host> {
-        Rc::new(Node { network: self.clone(), process: process.clone() })
+        Rc::new(Node {
+            network: self.clone(),
+            process: process.clone(),
+            dice: self.world.dice_of(&process.name),
+        })
     }
 
     pub fn weather(&self) -> Weather {
@@ -238,8 +246,8 @@ impl Network {
     }
 
     /// When something that a box puts off now takes place.
-    pub(super) fn late_until(&self) -> Time {
-        let (dice, weather) = (&self.world.dice, self.weather());
+    pub(super) fn late_until(&self, connection: &Connection) -> Time {
+        let (dice, weather) = (&connection.dice, self.weather());
         let stalls = dice.one_in(weather.stall_one_in);
         self.world.now() + if stalls { dice.any_scale(weather.lag) } else { dice.up_to(weather.delay / 2) }
     }
@@ -257,13 +265,9 @@ impl Network {
     /// still arrive, up to `lag` later.
     pub fn reset(&self, lag: Duration, chosen: impl Fn(&Rc<Process>, &Rc<Process>) -> bool) {
         let connections: Vec<_> = self.connections.borrow().iter().filter_map(Weak::upgrade).collect();
-        for Connection { requests, replies } in connections.iter().map(Rc::as_ref) {
+        for Connection { requests, replies, .. } in connections.iter().map(Rc::as_ref) {
             if chosen(&requests.from, &requests.to) {
-                requests
-                    .queue
-                    .borrow_mut()
-                    .iter_mut()
-                    .for_each(|(due, _)| *due += self.world.dice.up_to(lag));
+                requests.queue.borrow_mut().iter_mut().for_each(|(due, _)| *due += requests.dice.up_to(lag));
                 requests.close(self, true);
                 replies.close(self, true);
             }
@@ -281,10 +285,9 @@ impl Network {
 
     pub(super) fn observe(&self, access: &Access) -> bool {
         self.world.absorb(access.verb.span().0);
-        self.observers
-            .borrow()
-            .iter()
-            .fold(false, |interrupted, observer| observer.before(access) | interrupted)
+        // An observer may add another.
+        let observers = (0..).map_while(|index: usize| self.observers.borrow().get(index).cloned());
+        observers.fold(false, |interrupted, observer| observer.before(access) | interrupted)
     }
 
     pub(super) fn observe_flush(&self, target: &ModelBox) {
@@ -296,13 +299,13 @@ impl Network {
     }
 
     /// What a box may do between any two steps of a connection.
-    pub(super) async fn dawdle(&self, sender: &Rc<Process>) {
-        let (dice, weather) = (&self.world.dice, self.weather());
+    pub(super) async fn dawdle(&self, connection: &Connection) {
+        let (sender, dice, weather) = (&connection.requests.from, &connection.dice, self.weather());
         let stall = self.stall.borrow_mut().take_if(|(stalled, _)| Rc::ptr_eq(stalled, sender));
         if let Some((_, until)) = stall {
             self.world.sleep(until.saturating_sub(self.world.now())).await;
         } else if dice.one_in(weather.yield_one_in) {
-            self.world.sleep(self.late_until() - self.world.now()).await;
+            self.world.sleep(self.late_until(connection) - self.world.now()).await;
         }
     }
 
@@ -311,12 +314,16 @@ impl Network {
             |reason: &str| ConnectError::Unreachable { address: address.clone(), reason: reason.into() };
         let target = self.all_boxes().find(|model| model.address == address);
         let Some(target) = target.filter(|model| model.process().is_alive()) else {
-            self.world.sleep(self.weather().delay + self.world.dice.any_scale(CONNECT_LIMIT)).await;
+            let dice = self.world.dice_of(&format!("refusals of {} by {address}", node.name));
+            self.world.sleep(self.weather().delay + dice.any_scale(CONNECT_LIMIT)).await;
             return Err(unreachable("connection refused"));
         };
         let (process, greeting) = (target.process(), target.greeting());
-        let connection =
-            Rc::new(Connection { requests: Pipe::new(&node, &process), replies: Pipe::new(&process, &node) });
+        let connection = Rc::new(Connection {
+            requests: Pipe::new(&self.world, &node, &process),
+            replies: Pipe::new(&self.world, &process, &node),
+            dice: self.world.dice_of(&format!("verbs of {} on {address}", node.name)),
+        });
         self.remember(&connection);
         let end = |outgoing| End { network: self.clone(), connection: connection.clone(), outgoing };
         let near = end(|connection| &connection.requests);
@@ -347,7 +354,7 @@ impl Network {
 
 /// The box's end of a connection.
 async fn answer(end: End, target: Rc<ModelBox>) {
-    let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
+    let (network, Connection { requests, replies, .. }) = (&*end.network, &*end.connection);
     let Some(hello) = requests.receive(network).await else { return };
     let served = match target.card {
         Some(card) => {
@@ -380,14 +387,15 @@ async fn serve_in_order(
 ) -> Result<(), Refusal> {
     while let Some(frame) = connection.requests.receive(network).await {
         network.frames.update(|frames| frames + 1);
-        network.reply(connection, target.serve(network, &connection.requests.from, &frame).await?);
+        network.reply(connection, target.serve(network, connection, &frame).await?);
     }
     Ok(())
 }
 
 /// The node's end. It runs in the node's process, so a paused node neither sends nor hears.
 async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
-    let (network, Connection { requests, replies }) = (&*end.network, &*end.connection);
+    let (network, Connection { requests, replies, .. }) = (&*end.network, &*end.connection);
+    let dice = network.world.dice_of(&format!("batches of {} for {}", requests.from.name, target.address));
     poll_fn(|context| {
         let now = requests.from.clock.reading(network.world.now());
         while let Poll::Ready(reply) = replies.poll_receive(network, context) {
@@ -399,7 +407,7 @@ async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
             if open.is_err() {
                 return Poll::Ready(());
             }
-            if network.world.dice.one_in(2) {
+            if dice.one_in(2) {
                 context.waker().wake_by_ref();
                 break;
             }
@@ -419,6 +427,7 @@ async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
 struct Node {
     network: Rc<Network>,
     process: Rc<Process>,
+    dice: Rc<Dice>,
 }
 
 impl Host for Node {
@@ -447,7 +456,7 @@ impl Host for Node {
     }
 
     fn random(&self) -> u64 {
-        self.network.world.dice.word()
+        self.dice.word()
     }
 
     fn spawn(&self, task: LocalFuture<()>) {

@@ -11,7 +11,8 @@ use fabric::Pass;
 use fabric::card::Flushing;
 use fabric::wire::{self, PREFIX_BYTES, Refusal, SCRATCH, Verb};
 
-use super::{Access, ModelBox, Network, Process};
+use super::network::Connection;
+use super::{Access, Dice, ModelBox, Network};
 
 /// How often a flush asks whether its disk still hangs.
 const HUNG_POLL_EVERY: Duration = Duration::from_millis(20);
@@ -47,7 +48,7 @@ impl ModelBox {
     pub(super) async fn serve(
         self: &Rc<Self>,
         network: &Network,
-        sender: &Rc<Process>,
+        connection: &Connection,
         frame: &[u8],
     ) -> Result<Vec<u8>, Refusal> {
         let (pass, verbs) = wire::open_request(frame)?;
@@ -61,14 +62,14 @@ impl ModelBox {
             }
             let ((address, length), reply_start) = (verb.span(), reply.len());
             reply.resize(reply_start + verb.reply_bytes(), 0);
-            self.perform(network, sender, pass, verb, &mut reply[reply_start..], &mut owed).await?;
+            self.perform(network, connection, pass, verb, &mut reply[reply_start..], &mut owed).await?;
             if address < SCRATCH && verb.flushes() {
                 let flush = Owed::new(address, length, self.medium.borrow().serial());
                 owed.push(Owed { of_write: verb.flushes_before_cas(), ..flush });
             }
         }
         if !owed.is_empty() {
-            network.dawdle(sender).await;
+            network.dawdle(connection).await;
             self.settle(network, &mut owed, |_| true).await;
         }
         wire::seal(&mut reply);
@@ -79,20 +80,25 @@ impl ModelBox {
     pub(super) async fn perform(
         self: &Rc<Self>,
         network: &Network,
-        sender: &Rc<Process>,
+        connection: &Connection,
         pass: Option<Pass>,
         verb: Verb<'_>,
         answer: &mut [u8],
         owed: &mut Vec<Owed>,
     ) -> Result<(), Refusal> {
         self.admit(pass, &verb)?;
-        for piece in pieces(network, &verb).into_iter().flatten() {
-            network.dawdle(sender).await;
+        for piece in pieces(network, &connection.dice, &verb).into_iter().flatten() {
+            network.dawdle(connection).await;
             self.admit(pass, &verb)?;
             if matches!(verb, Verb::Cas { .. }) && self.settle(network, owed, |it| it.of_write).await {
                 self.admit(pass, &verb)?;
             }
-            let access = Access { sender, target: self, verb: narrow(verb, piece.clone()), whole: verb };
+            let access = Access {
+                sender: &connection.requests.from,
+                target: self,
+                verb: narrow(verb, piece.clone()),
+                whole: verb,
+            };
             let stops = self.stops.get();
             let interrupted = network.observe(&access);
             if self.stops.get() > stops {
@@ -161,8 +167,8 @@ impl ModelBox {
 }
 
 /// The verb's bytes as one piece, or torn at two word boundaries and in any order.
-fn pieces(network: &Network, verb: &Verb) -> [Option<Range<usize>>; 3] {
-    let (dice, (address, length)) = (&network.world.dice, verb.span());
+fn pieces(network: &Network, dice: &Dice, verb: &Verb) -> [Option<Range<usize>>; 3] {
+    let (address, length) = verb.span();
     if length <= 8 || matches!(verb, Verb::Flush { .. }) || !dice.one_in(network.weather().tear_one_in) {
         return [Some(0..length), None, None];
     }

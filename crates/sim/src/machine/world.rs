@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::fmt::Arguments;
 use std::future::{Future, poll_fn};
 use std::rc::Rc;
@@ -142,14 +142,18 @@ impl<T> Slab<T> {
 }
 
 pub struct World {
+    /// The script's. All else has [dice of its own](World::dice_of).
     pub dice: Dice,
+    /// What those are made from.
+    source: Dice,
+    named_dice: RefCell<BTreeMap<String, Rc<Dice>>>,
     now: Cell<Time>,
     tasks: RefCell<Slab<Task>>,
     ready: ReadyQueue,
     timers: RefCell<BinaryHeap<Reverse<(u64, usize)>>>,
     sleepers: RefCell<Slab<Waker>>,
-    /// Ready tasks run in random order, rather than in turn.
-    shuffle: bool,
+    /// Ready tasks run in random order, rather than in turn. Each instant is a round of these dice.
+    shuffle: Option<Dice>,
     failure: RefCell<Option<String>>,
     trace: Option<RefCell<Vec<String>>>,
     digest: Cell<u64>,
@@ -158,10 +162,15 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, traced: bool) -> Rc<World> {
+        // With `DICE=N` a test keeps its pools and gets other luck, as it does when the product sends a frame more.
+        let luck = cfg!(test).then(|| std::env::var("DICE").ok()).flatten().unwrap_or_default();
         let dice = Dice::new(seed);
+        let source = dice.named(&format!("luck {luck}"));
         Rc::new(World {
-            shuffle: dice.one_in(2),
+            shuffle: dice.one_in(2).then(|| source.named("order of tasks")),
             dice,
+            source,
+            named_dice: RefCell::default(),
             now: Cell::new(Duration::from_secs(1)),
             tasks: Slab::new(),
             ready: ReadyQueue::default(),
@@ -172,6 +181,12 @@ impl World {
             digest: Cell::default(),
             readings: Cell::default(),
         })
+    }
+
+    /// The dice of one link, node, box or source of faults. Nobody else's draws change what they give.
+    pub fn dice_of(&self, name: &str) -> Rc<Dice> {
+        let mut all = self.named_dice.borrow_mut();
+        all.entry(name.into()).or_insert_with(|| Rc::new(self.source.named(name))).clone()
     }
 
     pub fn now(&self) -> Time {
@@ -284,6 +299,7 @@ impl World {
                 self.timers.borrow_mut().pop().ok_or("every task waits for ever")?;
             if Duration::from_nanos(due) > self.now() {
                 self.now.set(Duration::from_nanos(due));
+                self.shuffle.iter().for_each(|dice| dice.begin_round(due));
                 polls = 0;
             }
             let waker = self.sleepers.borrow_mut().remove(sleeper);
@@ -293,7 +309,8 @@ impl World {
 
     fn next_ready(&self) -> Option<usize> {
         let mut ready = self.ready.lock().expect("one thread");
-        let index = if self.shuffle && ready.len() > 1 { self.dice.below(ready.len()) } else { 0 };
+        let index =
+            self.shuffle.as_ref().filter(|_| ready.len() > 1).map_or(0, |dice| dice.below(ready.len()));
         let wakeup = ready.swap_remove_front(index)?;
         wakeup.queued.store(false, Relaxed);
         Some(wakeup.task)
