@@ -19,6 +19,7 @@
 mod attempt;
 mod slow;
 
+use std::any::Any;
 use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::pin::pin;
@@ -158,7 +159,20 @@ pub async fn run<T: 'static>(
     recall: Option<Recall>,
     mut change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
+    let change: AnyChange = Box::new(move |update| Box::new(change(update)));
     let coordinator = Coordinator { recall, ..Coordinator::new(shared, tags, reading, deadline) };
+    let output = start(shared, coordinator, change).await.unwrap_or(Err(Error::Unknown))?;
+    Ok(*output.downcast().expect("it is what the change has returned"))
+}
+
+/// A change with no type of its own. Otherwise the whole coordinator would be compiled again for each closure.
+type AnyChange = Box<dyn FnMut(&mut Update) -> Box<dyn Any>>;
+
+fn start(
+    shared: &Rc<Shared>,
+    coordinator: Coordinator,
+    mut change: AnyChange,
+) -> oneshot::Receiver<Result<Box<dyn Any>, Error>> {
     let (answer, outcome) = oneshot::channel();
     shared.context().stats().transactions += 1;
     shared.spawn_awaited(async move {
@@ -174,7 +188,7 @@ pub async fn run<T: 'static>(
         drop((change, coordinator));
         _ = answer.send(outcome);
     });
-    outcome.await.unwrap_or(Err(Error::Unknown))
+    outcome
 }
 
 /// Replaces the excerpts of some tags by newer ones. Returns whether there were any.

@@ -82,7 +82,7 @@ use std::rc::Rc;
 
 use fabric::Host;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use layout::Term;
 
@@ -133,18 +133,20 @@ impl Mender {
     }
 
     /// Runs for ever.
-    pub async fn run(&self) {
-        // A leader gets the map from its election.
-        let find_pool = self.worker.find_pool(|| !self.catalog.leads());
-        let report = admin::report_failures(&*self.host, &*self.catalog, || self.worker.addresses());
-        let leads = || self.catalog.leads();
-        let parts = [
-            self.campaign().boxed_local(),
-            find_pool.boxed_local(),
-            self.worker.work(true, &leads).boxed_local(),
-            report.boxed_local(),
-        ];
-        FuturesUnordered::from_iter(parts).next().await;
+    pub fn run(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async move {
+            // A leader gets the map from its election.
+            let find_pool = self.worker.find_pool(|| !self.catalog.leads());
+            let report = admin::report_failures(&*self.host, &*self.catalog, || self.worker.addresses());
+            let leads = || self.catalog.leads();
+            let parts = [
+                self.campaign().boxed_local(),
+                find_pool.boxed_local(),
+                self.worker.work(true, &leads).boxed_local(),
+                report.boxed_local(),
+            ];
+            FuturesUnordered::from_iter(parts).next().await;
+        })
     }
 
     /// Leads whenever the catalog says so.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use fabric::{Flush, Host, Time};
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Map, MapVersion, TaskState, TaskTag};
@@ -45,9 +45,11 @@ impl Crew {
     }
 
     /// Makes this thread one more worker, for ever.
-    pub async fn work(self, host: Rc<dyn Host>) {
-        let worker = Worker::new(host, self);
-        futures::join!(worker.find_pool(|| true), worker.work(false, &|| false));
+    pub fn work(self, host: Rc<dyn Host>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async move {
+            let worker = Worker::new(host, self);
+            futures::join!(worker.find_pool(|| true), worker.work(false, &|| false));
+        })
     }
 }
 
