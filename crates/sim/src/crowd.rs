@@ -173,7 +173,7 @@ impl Crowd {
         pool.init().await?;
         let calm = Weather { delay: round_trip * 4 / 5, ..Weather::CALM };
         pool.network.set_weather(Weather { late_one_in: self.late_one_in, lag: round_trip * 10, ..calm });
-        let new_process = |_| Process::new("operator", Clock::TRUE);
+        let new_process = |number| Process::new(format!("crowd{number}"), Clock::TRUE);
         let mut processes = Vec::from_iter((0..self.servers + self.loners.len()).map(new_process));
         // The simulated network gives a greeting less time than some crowds' round trips take.
         let Weather { delay, lag, late_one_in, .. } = pool.network.weather();
