@@ -139,11 +139,14 @@ fn plant_all(bugs: &[Bug]) -> Result<BTreeMap<PathBuf, String>> {
     let mut edits = BTreeMap::<_, Vec<_>>::new();
     for (number, bug) in bugs.iter().enumerate() {
         for edit in &bug.edit {
-            edits.entry(root().join("crates").join(&edit.file)).or_default().push((number, edit));
+            let home = edit.home(&root().join("crates"));
+            let home = home.with_context(|| format!("update {} in planted/", bug.name))?;
+            edits.entry(home).or_default().push((number, edit));
         }
     }
     let plant_file = |(path, edits): (PathBuf, Vec<_>)| {
-        let planted = plant(&fs::read_to_string(&path)?, &edits).context("update the table in planted/")?;
+        let planted = plant(&fs::read_to_string(&path)?, &edits)
+            .with_context(|| format!("update the edits of {} in planted/", path.display()))?;
         Ok((path, planted))
     };
     edits.into_iter().map(plant_file).collect()
