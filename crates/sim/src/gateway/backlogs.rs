@@ -26,8 +26,8 @@ pub(super) fn play_on_seeds(
     adjust: fn(&mut Recipe),
     script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
 ) {
-    for seed in 0..seeds {
-        let world = World::new(seed, false);
+    crate::scenarios::on_seeds(seeds, &|seed, traced| {
+        let world = World::new(seed, traced);
         let mut recipe = Recipe {
             boxes: 3,
             card: None,
@@ -38,16 +38,15 @@ pub(super) fn play_on_seeds(
         (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
             (ms(2000), Default::default(), 0);
         adjust(&mut recipe);
-        let verdict = run(Pool::new(world, recipe), async move |pool| {
+        run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, 1).await?;
             let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
             scene.threads.borrow()[0].service.accept(1 << 32, String::new(), (), theirs, Vec::new(), ms(0));
             let mut client = Client(BufReader::new(ours));
             assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
             script(scene, client).await
-        });
-        assert_eq!(verdict.failure, None, "seed {seed}");
-    }
+        })
+    });
 }
 
 /// Sends writes for a few sockets, and closes. Each socketful leaves a round trip after there is room for it.

@@ -19,21 +19,18 @@ pub fn play_unaudited(
     adjust: fn(&mut Recipe),
     script: impl AsyncFnOnce(&Rc<Pool>, Caller) -> Result<(), String> + Copy + 'static,
 ) {
-    let traced = setting("TRACE");
-    for seed in traced.map_or(0..setting("SEEDS").unwrap_or(seeds), |seed| seed..seed + 1) {
-        let world = World::new(seed, traced.is_some());
+    on_seeds(seeds, &|seed, traced| {
+        let world = World::new(seed, traced);
         let mut recipe =
             Recipe { boxes: 3, spares: 0, menders: 1, lease_slots: 24, ..Recipe::draw(&world.dice) };
         // A call must not give up on boxes that are still closed.
         (recipe.client.timeout, recipe.client.timing.reconnect_every) = (ms(60_000), ms(400));
         adjust(&mut recipe);
-        let verdict = run(Pool::new(world, recipe), async move |pool| {
+        run(Pool::new(world, recipe), async move |pool| {
             pool.init().await?;
             script(&pool, another_server(&pool).await?.1).await
-        });
-        verdict.trace.iter().for_each(|line| println!("{line}"));
-        assert_eq!(verdict.failure, None, "seed {seed}");
-    }
+        })
+    });
 }
 
 /// The mender opens the boxes, and then stands still until well after the nap. In a large pool it takes as long to come to

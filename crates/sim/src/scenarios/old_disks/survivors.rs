@@ -8,18 +8,17 @@ fn play_unaudited(
     adjust: impl Fn(&mut Recipe),
     script: impl AsyncFnOnce(&Rc<Pool>) -> Result<(), String> + Clone + 'static,
 ) {
-    for seed in 0..seeds {
-        let (world, script) = (World::new(seed, false), script.clone());
+    on_seeds(seeds, &|seed, traced| {
+        let (world, script) = (World::new(seed, traced), script.clone());
         let mut recipe = Recipe { boxes: 3, spares: 0, menders: 1, metas: 1, ..Recipe::draw(&world.dice) };
         three(&mut recipe);
         adjust(&mut recipe);
-        let verdict = run(Pool::new(world, recipe), async move |pool| {
+        run(Pool::new(world, recipe), async move |pool| {
             pool.init().await?;
             pool.world.sleep(ms(500)).await;
             script(&pool).await
-        });
-        assert_eq!(verdict.failure, None, "seed {seed}");
-    }
+        })
+    });
 }
 
 /// An image of each of the pool's first boxes.
