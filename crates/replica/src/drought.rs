@@ -17,7 +17,19 @@ const REST_TICKS_MAX: u32 = 50;
 /// But not within this many round trips, or the step that follows a search would have forgotten it, and wait for another.
 const MEMORY_ROUND_TRIPS: u32 = 32;
 
+/// One for each tier. They pass from lease to lease, or none would last on a box that keeps revoking those, and a write
+/// would never do without it.
+pub(crate) type Droughts = [Option<Drought>; Tier::ALL.len()];
+
 impl Lease {
+    pub(crate) fn droughts(&self) -> Droughts {
+        self.heap.borrow().piles.each_ref().map(|pile| pile.drought)
+    }
+
+    pub(crate) fn inherit(&self, droughts: Droughts) {
+        self.heap.borrow_mut().piles.iter_mut().zip(droughts).for_each(|(pile, it)| pile.drought = it);
+    }
+
     fn drought(&self, demand: Demand) -> Option<Drought> {
         let age = |it: &Drought| self.context.host.now() - it.searched_at;
         let (tick, round_trip) = (self.context.timing.tick, self.context.round_trip.get());

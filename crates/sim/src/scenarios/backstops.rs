@@ -289,11 +289,22 @@ async fn calls_of_each_kind_succeed(pool: &Pool, caller: &Caller) -> Result<(), 
 
 #[test]
 fn a_box_that_revokes_every_lease_at_once_costs_no_call() {
+    play_endless_revocations(false);
+}
+
+/// Each of its leases may take a segment along, and no meta brings those back.
+#[test]
+fn a_box_that_has_no_room_and_revokes_every_lease_stops_no_put() {
+    play_endless_revocations(true);
+}
+
+fn play_endless_revocations(is_dry: bool) {
     for victim in 0..3 {
         play(async move |pool, caller| {
             done(put(pool, &caller, 0).await)?;
             super::cards::stop_meta_once_grace_is_quick(pool).await;
             let model = pool.network.boxes[victim].clone();
+            hog(pool, &caller, &model, |tier| !is_dry || tier > Tier::Put);
             pool.anatomy(&model).revoke_servers();
             let _never = upon(pool, move |pool, access, _| {
                 // A claim ends with this read.
