@@ -23,7 +23,7 @@ fn on_one_machine(recipe: &mut Recipe) {
 }
 
 /// For a server that doubts the time: it tells none, but takes a hold that is long enough by the true one.
-async fn takes_a_whole_hold(pool: &Pool, server: &Server) -> Result<(), String> {
+pub(super) async fn takes_a_whole_hold(pool: &Pool, server: &Server) -> Result<(), String> {
     require(server.now() == Err(Error::ClocksDisagree), "a time that is in doubt is told")?;
     let due_ms = Clock::TRUE.unix_ms(pool.world.now() + HOLD);
     let hold = |update: &mut client::Update| {
@@ -204,15 +204,7 @@ fn a_wrong_time_that_is_left_on_the_boxes_hides_no_pause() {
 
 #[test]
 fn seats_are_sold_under_any_faults_of_one_machines_clocks() {
-    let traced = setting("TRACE");
-    // In the first two a machine starts again just as its clock begins to creep. In 242 a slow one starts long after the last reading.
-    // The last two have had holds that were taken in doubt.
-    let seeds = (0..setting("SEEDS").unwrap_or(20)).chain([1586, 2156, 242, 6457, 6126]);
-    for seed in traced.map_or_else(|| Vec::from_iter(seeds), |seed| vec![seed]) {
-        let verdict = run(draw_pool(seed, traced.is_some()), under_faults);
-        verdict.trace.iter().for_each(|line| println!("{line}"));
-        assert_eq!(verdict.failure, None, "seed {seed}");
-    }
+    on_seeds(25, &|seed, traced| run(draw_pool(seed, traced), under_faults));
 }
 
 #[test]
