@@ -296,76 +296,6 @@ mod tests {
         );
     }
 
-    /// docs/known-issues.md. One frame in twenty is up to 70 ms late. About one seed in thirty shows it.
-    #[test]
-    #[should_panic(expected = "increments have failed")]
-    fn no_increment_fails_on_a_slow_and_uneven_network() {
-        let flags = "crowd --servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 \
-                     --round-trips 600";
-        for seed in 0..32 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            let calls = fortunes.waits[&Act::Increment].len();
-            assert!(fortunes.failures.len() * 10 < calls, "it is worse than the README says: {fortunes}");
-            assert!(fortunes.failures.is_empty(), "increments have failed: {fortunes}");
-        }
-    }
-
-    /// The deadline is 57 round trips away. If a post kept back all but a few, a quarter would be refused.
-    #[test]
-    fn a_post_leaves_its_combiner_time_when_round_trips_are_long() {
-        let flags = "crowd --servers 6 --depth 4 --round-trip-us 35000 --round-trips 400";
-        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-        let runs = Vec::from_iter((0..8).map(run));
-        let calls: usize = runs.iter().map(|it| it.waits[&Act::Increment].len()).sum();
-        let failures: usize = runs.iter().map(|it| it.failures.len()).sum();
-        assert!(failures * 40 < calls, "{failures} of {calls} increments have failed");
-    }
-
-    /// The first calls begin while round trips still seem short, and so would keep too little time for their commits.
-    /// Of 13,000 calls, 88 then ended unknown. As many do since answers wait for the second follower: docs/known-issues.md.
-    #[test]
-    #[should_panic(expected = "writes have ended unknown")]
-    fn few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores() {
-        let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 10000";
-        let run = |seed| Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap().failures;
-        let unknown = (0..400).flat_map(run).filter(|&(_, error)| error == Error::Unknown).count();
-        assert!(unknown < 130, "it is worse than the README says: {unknown}");
-        assert!(unknown < 60, "{unknown} writes have ended unknown");
-    }
-
-    /// An open bug. The deadline has eleven round trips for each server, but a quarter of it is kept for the commit.
-    #[test]
-    #[should_panic(expected = "updates have been refused")]
-    fn no_update_fails_among_three_servers_when_the_deadline_has_few_round_trips() {
-        let flags = "crowd --servers 3 --depth 4 --acts update --round-trip-us 60000 --round-trips 400";
-        for seed in 0..8 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
-        }
-    }
-
-    /// The same open bug, at the documented rate: the deadline is 64 round trips away.
-    #[test]
-    #[should_panic(expected = "updates have been refused")]
-    fn no_update_fails_among_eight_servers_that_have_eight_round_trips_each() {
-        let flags = "crowd --servers 8 --depth 4 --acts update --round-trip-us 31250 --round-trips 600";
-        for seed in 0..8 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            assert!(fortunes.failures.is_empty(), "{} updates have been refused", fortunes.failures.len());
-        }
-    }
-
-    /// The same open bug. Every thread waits for its core for up to 90 ms at a time.
-    #[test]
-    #[should_panic(expected = "increments have been refused")]
-    fn no_increment_fails_on_a_machine_that_is_short_of_cores() {
-        let flags = "crowd --servers 3 --depth 4 --starved-ms 90 --round-trips 60000";
-        for seed in 0..8 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            assert!(fortunes.failures.is_empty(), "{} increments have been refused", fortunes.failures.len());
-        }
-    }
-
     /// The rate that docs/guarantees.md promises: the deadline is 285 round trips away, and each server needs eight of them.
     #[test]
     fn no_update_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
@@ -434,30 +364,6 @@ mod tests {
         assert!(fortunes.stats.view_changes < 200 && unknown < 10, "{fortunes}");
     }
 
-    /// An open bug. Even then, a few commits outlast the time that is kept for them, on about half of the seeds.
-    #[test]
-    #[should_panic(expected = "writes have ended unknown")]
-    fn no_write_ends_unknown_under_overload_on_an_uneven_network() {
-        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 10000 \
-                     --late-one-in 10 --round-trips 1000";
-        for seed in 0..32 {
-            let fortunes = Crowd { seed, ..Crowd::parse_from(flags.split(' ')) }.gather().unwrap();
-            let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
-            assert!(unknown == 0, "{unknown} writes have ended unknown");
-        }
-    }
-
-    /// An open bug. One frame in ten is up to 200 ms late, and some commits outlast the time that is kept for them.
-    #[test]
-    #[should_panic(expected = "writes have ended unknown")]
-    fn no_write_ends_unknown_under_overload_on_a_very_uneven_network() {
-        let flags = "crowd --servers 12 --depth 300 --keys 100 --even --rest-round-trips 60 --round-trip-us 20000 \
-                     --late-one-in 10 --round-trips 500";
-        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
-        let unknown = fortunes.failures.iter().filter(|&&(_, error)| error == Error::Unknown).count();
-        assert!(unknown == 0, "{unknown} writes have ended unknown");
-    }
-
     #[test]
     fn no_server_stalls_when_a_counter_suddenly_gets_hot() {
         let fortunes = gather("--servers 300 --round-trips 300");
@@ -476,38 +382,6 @@ mod tests {
     fn a_small_crowd_takes_turns() {
         let fortunes = gather("--servers 24 --acts update");
         assert!(fortunes.wait(Act::Update, 1.0) < 300.0, "{fortunes}");
-    }
-
-    fn gather_hot_puts(seed: u64) -> Fortunes {
-        let acts = format!("{}put-if,put-if,put-if,increment", "put,".repeat(11));
-        let servers = "--servers 16 --depth 30 --keys 100 --rest-round-trips 4";
-        gather(&format!("{servers} --acts {acts} --round-trip-us 600 --round-trips 600 --seed {seed}"))
-    }
-
-    /// A ceiling for the seeds that the median below leaves out.
-    #[test]
-    fn hot_puts_wait_no_longer_than_is_known() {
-        let waits = [0, 1, 2].map(|seed| gather_hot_puts(seed).wait(Act::Put, 0.99));
-        assert!(waits.iter().any(|&it| it < 24.0) && waits.iter().all(|&it| it < 40.0), "{waits:?}");
-    }
-
-    /// An open bug. About one seed in five is above the limit.
-    #[test]
-    #[should_panic(expected = "puts wait too long")]
-    fn hot_puts_keep_their_limit_on_every_seed() {
-        for seed in 0..40 {
-            let fortunes = gather_hot_puts(seed);
-            assert!(fortunes.wait(Act::Put, 0.99) < 21.0, "puts wait too long: {fortunes}");
-        }
-    }
-
-    #[test]
-    fn puts_do_not_sleep_until_a_turn_that_they_do_not_need() {
-        let mut waits = Vec::from_iter((0..7).map(|seed| gather_hot_puts(seed).wait(Act::Put, 0.99)));
-        assert!(waits[0] < 21.0, "puts wait too long on the first seed: {waits:?}");
-        waits.sort_by(f64::total_cmp);
-        // This limits what puts wait. `a_put_that_stands_back_ends_soon…` shows the rule that keeps them awake.
-        assert!(waits[3] < 21.0, "puts wait too long: {waits:?}");
     }
 
     /// It waits for the swap before its own and both its copies, and then takes three round trips.

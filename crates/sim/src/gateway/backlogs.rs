@@ -26,7 +26,14 @@ pub(super) fn play_on_seeds(
     adjust: fn(&mut Recipe),
     script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
 ) {
-    crate::scenarios::on_seeds(seeds, &|seed, traced| {
+    crate::scenarios::on_seeds(seeds, &on_a_pool(adjust, script));
+}
+
+pub(super) fn on_a_pool(
+    adjust: fn(&mut Recipe),
+    script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static,
+) -> impl Fn(u64, bool) -> crate::run::Verdict {
+    move |seed, traced| {
         let world = World::new(seed, traced);
         let mut recipe = Recipe {
             boxes: 3,
@@ -46,7 +53,7 @@ pub(super) fn play_on_seeds(
             assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
             script(scene, client).await
         })
-    });
+    }
 }
 
 /// Sends writes for a few sockets, and closes. Each socketful leaves a round trip after there is room for it.

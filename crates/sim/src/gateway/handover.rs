@@ -66,6 +66,8 @@ async fn pause_homes(scene: Scene) -> Result<(), String> {
     Ok(())
 }
 
+/// That it ends unknown is a known issue. Only the home can learn what has become of its swap, and the answer is due
+/// before it has time for that.
 #[test]
 fn a_write_whose_home_pauses_after_its_swap_is_not_refused() {
     let mut in_doubt = 0;
@@ -157,13 +159,4 @@ fn a_write_whose_home_is_late_is_refused_unless_it_has_been_sent() {
         let is_met = |count| verdict.counts.get(count).is_some_and(|&times| times > 0);
         assert!(is_met(REFUSED) && is_met(IN_DOUBT), "the test has gone blunt");
     }
-}
-
-/// A known issue. Only the home can learn what has become of its swap, and the answer is due before it has time for that.
-#[test]
-#[should_panic(expected = "a write has ended unknown")]
-fn no_write_ends_unknown_though_its_home_is_late_after_its_swap() {
-    let verdict = run_seed(0, THREADS, false, Clocks::True, pause_homes);
-    assert_eq!(verdict.failure, None);
-    assert!(!verdict.counts.contains_key(IN_DOUBT), "a write has ended unknown");
 }

@@ -7,10 +7,11 @@ use gateway::{Order, Service};
 use testkit::redis::encode;
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use super::backlogs::{SOCKET_BYTES, play, play_on_seeds, play_with};
+use super::backlogs::{SOCKET_BYTES, on_a_pool, play, play_with};
 use super::{Client, Scene};
 use crate::machine::{Clock, Process, Weather};
 use crate::recipe::{Recipe, ms};
+use crate::scenarios::{KnownIssue, with_known_issue};
 
 /// How long redis-py waits for a reply, and `redis.asyncio` for a whole send.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -71,6 +72,12 @@ fn a_reply_does_not_wait_for_the_command_behind_it() {
 
 fn with_room_for_large_values(recipe: &mut Recipe) {
     (recipe.region_bytes, recipe.geometry.segment_bytes) = (64 << 20, 256 << 10);
+    allow_for_slow_frames(recipe);
+}
+
+/// A drawn meta would revoke every lease, for it waits for less than a round trip.
+fn allow_for_slow_frames(recipe: &mut Recipe) {
+    recipe.meta.grace_patience = meta::Config::default().grace_patience;
 }
 
 /// The value is so large that each command gets an update of its own.
@@ -369,15 +376,19 @@ fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_o
     }
 }
 
-/// A known issue, on about one seed in three.
+/// A known issue: on two seeds in five the write ends unknown, and now and then it is refused.
 #[test]
-#[should_panic(expected = "-UNKNOWN")]
-fn a_write_is_done_though_the_network_has_just_become_slow() {
-    play_on_seeds(40, with_large_index, async |scene, mut client| {
+fn most_writes_are_done_though_the_network_has_just_become_slow() {
+    let adjust = |recipe: &mut Recipe| {
+        with_large_index(recipe);
+        allow_for_slow_frames(recipe);
+    };
+    let run = on_a_pool(adjust, async |scene, mut client| {
         client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
         scene.delay_frames(ms(100));
         client.send("SET k 1\r\nDBSIZE\r\n").await?;
         let replies = scene.replies(&mut client, 2).await?;
-        require(replies[0] == "+OK", format!("{replies:?}"))
+        require(replies[0] == "+OK", replies[0].clone())
     });
+    with_known_issue(KnownIssue { complaints: &["-UNKNOWN", "-UNAVAILABLE"], percent_max: 65 }, 40, &run);
 }

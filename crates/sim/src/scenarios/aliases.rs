@@ -28,26 +28,26 @@ async fn delete_together(caller: &Caller, keys: Vec<String>) -> Result<usize, cl
 
 /// First as many keys as an update may name, in as many tags, and then with the longest names. All but one of those are
 /// absent, so they free nothing. Then keys that it holds.
-fn take_the_largest_deletes(box_bytes: u64) {
-    play_on_seeds(1, boxes_of(box_bytes), async |pool, caller| {
-        // A round trip takes up to 0.1 ms. At the usual 1.6 ms, even an empty pool needs 4 s for the first delete.
-        pool.network.set_weather(Weather { delay: Duration::from_micros(50), ..Weather::CALM });
-        let most_tags = Vec::from_iter((0..4096).map(|index| format!("{index:0>250}")));
-        let longest = Vec::from_iter((0..4096).map(|index| format!("{{{:03}}}{index:0>1019}", index % 1000)));
-        for key in [&most_tags[0], &longest[0]] {
-            assert_eq!(caller.server.put(key.clone(), "x").await, Ok(()));
-        }
-        let mut stored = fill(pool, &caller, "filler").await?;
-        stored.truncate(4096);
-        for (present, keys) in [(1, most_tags), (1, longest), (stored.len(), stored)] {
-            fill(pool, &caller, &format!("more{}-", keys[0].len())).await?;
-            let outcome = delete_together(&caller, keys).await;
-            require(outcome == Ok(present), &format!("the intents of a delete do not fit: {outcome:?}"))?;
-            pool.eventually(ms(60_000), async || crate::run::has_no_transaction_left(pool)).await?;
-            pool.world.sleep(ms(5000)).await;
-        }
-        Ok(())
-    });
+async fn take_the_largest_deletes(pool: &Rc<Pool>, caller: Caller) -> Result<(), String> {
+    // A round trip takes up to 0.1 ms. At the usual 1.6 ms, even an empty pool needs 4 s for the first delete.
+    pool.network.set_weather(Weather { delay: Duration::from_micros(50), ..Weather::CALM });
+    let most_tags = Vec::from_iter((0..4096).map(|index| format!("{index:0>250}")));
+    let longest = Vec::from_iter((0..4096).map(|index| format!("{{{:03}}}{index:0>1019}", index % 1000)));
+    for key in [&most_tags[0], &longest[0]] {
+        assert_eq!(caller.server.put(key.clone(), "x").await, Ok(()));
+    }
+    let mut stored = fill(pool, &caller, "filler").await?;
+    stored.truncate(4096);
+    for (present, keys) in [(1, most_tags), (1, longest), (stored.len(), stored)] {
+        fill(pool, &caller, &format!("more{}-", keys[0].len())).await?;
+        let (first, outcome) = (keys[0].clone(), delete_together(&caller, keys).await);
+        let is_left = caller.server.get(first).await.map_err(|error| error.to_string())?.is_some();
+        require(is_left == outcome.is_err(), &format!("a key belies a delete that ends as {outcome:?}"))?;
+        require(outcome == Ok(present), &format!("the intents of a delete do not fit: {outcome:?}"))?;
+        pool.eventually(ms(60_000), async || crate::run::has_no_transaction_left(pool)).await?;
+        pool.world.sleep(ms(5000)).await;
+    }
+    Ok(())
 }
 
 /// docs/known-issues.md. The pool is empty, and a round trip takes up to 1.6 ms.
@@ -77,13 +77,20 @@ fn delete_most_tags(adjust: impl Fn(&mut Recipe)) {
 
 #[test]
 fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
-    take_the_largest_deletes(SMALL_BOX_BYTES);
+    play_on_seeds(1, boxes_of(SMALL_BOX_BYTES), take_the_largest_deletes);
 }
 
+/// docs/known-issues.md. About one pool in six takes all three deletes, and tidies up after them.
 #[test]
-#[should_panic(expected = "the intents of a delete do not fit: Err(Unavailable)")]
-fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete() {
-    take_the_largest_deletes(SMALLEST_BOX_BYTES);
+fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete_or_refuses_it_whole() {
+    let complaints =
+        &["do not fit: Err(Unavailable)", "do not fit: Err(Full)", "keeps what a transaction has left"];
+    let adjust = boxes_of(SMALLEST_BOX_BYTES);
+    with_known_issue(
+        KnownIssue { complaints, percent_max: 100 },
+        3,
+        &on_a_pool(&adjust, take_the_largest_deletes),
+    );
 }
 
 #[test]
@@ -147,6 +154,8 @@ fn a_scan_after_a_doubling_lists_all_or_none_of_a_delete_by_aliases() {
     for swaps in 1..14 {
         play_on_seeds(1, adjust, async move |pool, caller| {
             kill_all(pool, Role::Mender);
+            // An index with no key does not double.
+            assert_eq!(caller.server.put("bystander", "x").await, Ok(()));
             die_amid_a_delete(pool, &caller, swaps).await?;
             super::growth::start_growing_mender(pool);
             super::growth::has_doubled(pool).await?;
@@ -154,7 +163,7 @@ fn a_scan_after_a_doubling_lists_all_or_none_of_a_delete_by_aliases() {
             let (mut cursor, mut listed) = (0, Vec::new());
             loop {
                 let (next, keys) = caller.server.scan(cursor, 100).await.map_err(|it| it.to_string())?;
-                listed.extend(keys);
+                listed.extend(keys.into_iter().filter(|key| key != "bystander"));
                 cursor = next;
                 if cursor == 0 {
                     break;

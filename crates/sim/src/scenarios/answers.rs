@@ -407,12 +407,6 @@ fn a_snapshot_and_updates_that_take_a_third_of_the_timeout_are_all_served() {
 
 /// An open bug. An update that a snapshot aborts late has no time left to run again.
 #[test]
-#[should_panic(expected = "a slow update ends as Unavailable")]
-fn a_snapshot_and_updates_that_take_over_half_of_the_timeout_are_all_served() {
-    snapshots_beside_slow_updates(ms(1200), 0);
-}
-
-#[test]
 fn all_snapshots_and_some_updates_that_take_over_half_of_the_timeout_are_served() {
     snapshots_beside_slow_updates(ms(1200), 24);
 }
@@ -444,17 +438,7 @@ async fn set_half_of(count: usize, pool: &Pool, server: &Server) -> Result<(), E
 
 /// An open bug. The servers share one core, and rivals make more calls together than in a row.
 #[test]
-#[should_panic(expected = "large transactions were refused")]
-fn large_transactions_that_fit_the_timeout_in_a_row_are_served_together() {
-    twelve_large_transactions_come_together(0);
-}
-
-#[test]
 fn some_large_transactions_that_come_together_are_served() {
-    twelve_large_transactions_come_together(9);
-}
-
-fn twelve_large_transactions_come_together(refusals_max: usize) {
     play_with_large_transactions(4, async move |pool, nodes, servers| {
         let (world, is_over) = (&pool.world, Cell::new(false));
         let toil = async {
@@ -479,23 +463,13 @@ fn twelve_large_transactions_come_together(refusals_max: usize) {
             outcomes.iter().filter(|&&outcome| outcome == Err(Error::Unavailable)).count()
         };
         let ((), refused) = futures::join!(toil, race);
-        require(refused <= refusals_max, &format!("{refused} large transactions were refused"))
+        require(refused <= 9, &format!("{refused} large transactions were refused"))
     });
 }
 
 /// An open bug. Each rival is alive, and another is there as soon as it has gone. With 100 ms it is rare.
 #[test]
-#[should_panic(expected = "puts were refused")]
-fn a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates() {
-    two_hundred_hasty_puts_meet_rivals(0);
-}
-
-#[test]
 fn most_puts_with_a_short_timeout_are_served_beside_those() {
-    two_hundred_hasty_puts_meet_rivals(30);
-}
-
-fn two_hundred_hasty_puts_meet_rivals(refusals_max: usize) {
     play_with_large_transactions(4, async move |pool, _, servers| {
         let (world, is_over) = (&pool.world, Cell::new(false));
         let keep_setting = async |server: &Server| {
@@ -515,7 +489,7 @@ fn two_hundred_hasty_puts_meet_rivals(refusals_max: usize) {
                 refused += usize::from(server.put(format!("k{}", world.dice.below(4)), "1").await.is_err());
             }
             is_over.set(true);
-            require(refused <= refusals_max, &format!("{refused} puts were refused"))
+            require(refused <= 30, &format!("{refused} puts were refused"))
         };
         let setters = futures::future::join_all(servers[..3].iter().map(keep_setting));
         let adders = futures::future::join_all(servers[3..].iter().zip(["k0", "k1"]).map(keep_adding));

@@ -205,6 +205,10 @@ fn a_get_of_an_older_generation_begins_no_write_that_a_full_box_cannot_take() {
 /// The full box has missed little, so its last reserve has room for the copy that lifts the guard.
 #[test]
 fn a_crowd_reads_a_key_that_a_dead_writer_has_guarded_beside_a_full_box_that_has_missed_little() {
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        recipe.lease_slots = 16;
+    };
     play_on_seeds(1, adjust, async |pool, caller| {
         let (dying, bidder) = another_server(pool).await?;
         let auction = Auction::open(pool, &caller, 0).await?;

@@ -9,17 +9,7 @@ use crate::machine::Weather;
 
 /// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "plain updates were refused")]
-fn no_plain_update_is_refused_between_the_slow_ones_of_two_servers() {
-    plain_updates_meet_slow_ones(0);
-}
-
-#[test]
 fn few_plain_updates_are_refused_between_the_slow_ones_of_two_servers() {
-    plain_updates_meet_slow_ones(18);
-}
-
-fn plain_updates_meet_slow_ones(refusals_max: usize) {
     let adjust = |recipe: &mut Recipe| {
         be_patient(recipe);
         recipe.client.timeout = ms(2000);
@@ -54,6 +44,6 @@ fn plain_updates_meet_slow_ones(refusals_max: usize) {
         futures::future::join_all(servers.iter().map(both)).await;
         let [slow_done, done, refused] = [slow_done, done, refused].map(Cell::into_inner);
         require(slow_done >= 20, &format!("only {slow_done} slow updates took effect"))?;
-        require(refused <= refusals_max, &format!("{refused} plain updates were refused, and {done} done"))
+        require(refused <= 18, &format!("{refused} plain updates were refused, and {done} done"))
     });
 }

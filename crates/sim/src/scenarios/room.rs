@@ -41,6 +41,12 @@ pub async fn delete_all(caller: &Caller, keys: &[String]) -> Result<(), String> 
     Ok(())
 }
 
+fn cut_metas_off(pool: &Pool, model: &ModelBox) {
+    for meta in pool.with_role(Role::Meta) {
+        pool.network.cut(Some(meta.process.clone()), Some(model.process()), pool.world.now() + ms(600_000));
+    }
+}
+
 fn room_on(pool: &Pool, model: &ModelBox, tier: Tier) -> u64 {
     pool.anatomy(model).segments().map(|segment| segment.room_in(tier)).sum()
 }
@@ -202,8 +208,7 @@ fn a_box_without_room_gets_a_value_that_has_shrunk() {
 #[test]
 fn a_box_that_meta_cannot_reach_stops_no_put() {
     play_on_seeds(2, adjust, async |pool, caller| {
-        let meta = pool.with_role(Role::Meta)[0].process.clone();
-        pool.network.cut(Some(meta), Some(pool.network.boxes[2].process()), pool.world.now() + ms(600_000));
+        cut_metas_off(pool, &pool.network.boxes[2]);
         for count in 0..1000 {
             let outcome = caller.server.put(format!("key{}", count % 9), vec![0; 900]).await;
             require(outcome.is_ok(), &format!("put {count} ends as {outcome:?}"))?;
@@ -222,8 +227,7 @@ fn a_box_that_meta_cannot_reach_stops_no_put_in_a_pool_that_is_nearly_full() {
             assert_eq!(caller.server.put(format!("key{index}"), vec![0; 900]).await, Ok(()));
         }
         pool.world.sleep(ms(1000)).await;
-        let meta = pool.with_role(Role::Meta)[0].process.clone();
-        pool.network.cut(Some(meta), Some(unswept.process()), pool.world.now() + ms(600_000));
+        cut_metas_off(pool, unswept);
         let skipped_before = caller.server.stats().copies_skipped;
         for count in 0..300 {
             let outcome = caller.server.put(format!("key{}", count % 9), vec![1; 900]).await;
@@ -349,7 +353,7 @@ fn transactions_that_race_while_the_space_runs_out_are_done_or_told_so() {
 
 #[test]
 fn a_full_pool_takes_values_that_shrink() {
-    play_on_seeds(2, adjust, async |pool, caller| {
+    play_on_seeds(20, adjust, async |pool, caller| {
         // Some of these are alone in their buckets, where a put would not look at what it replaces.
         let keys = Vec::from_iter((0..40).map(|index| format!("cart{index}")));
         for key in &keys {
@@ -358,6 +362,15 @@ fn a_full_pool_takes_values_that_shrink() {
         pool.world.sleep(ms(4000)).await;
         kill_all(pool, Role::Mender);
         pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+        let has_had_room = Rc::new(Cell::new(false));
+        let noted = has_had_room.clone();
+        drop(upon(pool, move |pool, access, place| {
+            let is_data_box = !pool.network.is_witness_only(access.target);
+            if is_data_box && matches!(place, Place::SegmentWord { .. }) {
+                noted.update(|noted| noted || room_on(pool, access.target, Tier::Put) > 0);
+            }
+            false
+        }));
         for key in &keys[..4] {
             let outcome = caller.server.put(key.clone(), vec![1; 800]).await;
             require(outcome.is_ok(), &format!("a put that shrinks ends as {outcome:?}"))?;
@@ -374,6 +387,8 @@ fn a_full_pool_takes_values_that_shrink() {
         let outcome = caller.server.update([keys[4].clone(), keys[5].clone()], shrink).await;
         require(outcome.is_ok(), &format!("a transaction that shrinks ends as {outcome:?}"))?;
         let outcome = caller.server.put(keys[6].clone(), vec![1; 900]).await;
+        // What has shrunk makes the pool a little less than full, once a sweep has refilled the reserves.
+        scene(outcome.is_err() || !has_had_room.get(), "a sweep has made room for puts")?;
         require(outcome.is_err(), "a put that frees nothing has used a reserve")
     });
 }

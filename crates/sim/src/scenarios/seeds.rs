@@ -2,7 +2,7 @@
 //!
 //! Every change of the product moves the dice, so a script must pass with any luck. One that needs a coincidence says
 //! through [`scene`] when it has not had it, and gets another pool. A known refusal that only some pools meet is
-//! counted by [`share_that_fails`].
+//! counted by [`with_known_issue`].
 
 use crate::run::Verdict;
 
@@ -30,18 +30,34 @@ pub fn not_set(complaint: &str) -> String {
 
 /// Demands that the scene is set on `count` pools, and that none fails.
 pub fn on_seeds(count: u64, run: Run) {
-    for_each_scene(count, run, |seed, failure| assert_eq!(failure, None, "seed {seed}"));
+    let mut failures = Vec::new();
+    for_each_scene(count, run, |seed, failure| {
+        // With `SEEDS` it goes on, to show how often.
+        assert!(failure.is_none() || setting("SEEDS").is_some(), "seed {seed}: {}", failure.unwrap());
+        failures.extend(failure.map(|failure| format!("seed {seed}: {failure}")));
+    });
+    assert!(failures.is_empty(), "{} scenes have failed\n{}", failures.len(), failures.join("\n"));
 }
 
-/// The share of `count` scenes that fail with a complaint which has the words `known`. No scene may fail otherwise.
-pub fn share_that_fails(known: &str, count: u64, run: Run) -> f64 {
-    let (mut scenes, mut failed) = (0., 0.);
+/// A refusal or a delay of docs/known-issues.md, which only some pools meet. Never a wrong answer.
+pub struct KnownIssue {
+    /// A scene that meets it fails with one of these in its complaint.
+    pub complaints: &'static [&'static str],
+    pub percent_max: usize,
+}
+
+/// Like [`on_seeds`], but some scenes may meet `issue`. `--show-output` prints how many do.
+pub fn with_known_issue(issue: KnownIssue, count: u64, run: Run) {
+    let (mut scenes, mut met) = (0, 0);
     for_each_scene(count, run, |seed, failure| {
-        assert!(failure.as_ref().is_none_or(|it| it.contains(known)), "seed {seed}: {failure:?}");
-        scenes += 1.;
-        failed += f64::from(failure.is_some());
+        scenes += 1;
+        if let Some(failure) = failure {
+            assert!(issue.complaints.iter().any(|it| failure.contains(it)), "seed {seed}: {failure}");
+            met += 1;
+        }
     });
-    failed / scenes
+    println!("{met} of {scenes} scenes have met the known issue");
+    assert!(met * 100 <= issue.percent_max * scenes, "that is more than {}%", issue.percent_max);
 }
 
 fn for_each_scene(count: u64, run: Run, mut judge: impl FnMut(u64, Option<String>)) {
@@ -90,11 +106,22 @@ mod tests {
         on_seeds(6, &|seed, _| verdict(scene(seed == 0, "no race")));
     }
 
+    fn refuse_half(percent_max: usize, complaint: &'static str) {
+        let issue = KnownIssue { complaints: &["refused"], percent_max };
+        with_known_issue(issue, 6, &|seed, _| {
+            verdict(if seed % 2 == 0 { Err(complaint.into()) } else { Ok(()) })
+        });
+    }
+
     #[test]
     #[should_panic(expected = "a wrong answer")]
-    fn a_known_failure_excuses_no_other() {
-        share_that_fails("refused", 6, &|seed, _| {
-            verdict(Err(["refused", "a wrong answer"][seed as usize].into()))
-        });
+    fn a_known_issue_excuses_no_other_failure() {
+        refuse_half(100, "a wrong answer");
+    }
+
+    #[test]
+    #[should_panic(expected = "that is more than 40%")]
+    fn a_known_issue_may_not_grow() {
+        refuse_half(40, "refused");
     }
 }
