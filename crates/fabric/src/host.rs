@@ -38,7 +38,11 @@ pub trait Host {
         self.now()
     }
     /// The wall clock. It may be wrong, so deadlines are judged by `replica::Clock`, which checks it.
-    fn unix_ms(&self) -> u64;
+    fn unix_us(&self) -> u64;
+    /// The same in milliseconds.
+    fn unix_ms(&self) -> u64 {
+        self.unix_us() / 1000
+    }
     /// Whether the host says that a time service sets its wall clock. Many right clocks have none.
     fn is_synchronised(&self) -> bool {
         false

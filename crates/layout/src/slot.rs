@@ -61,7 +61,9 @@ impl Summary {
             plain: state.plain,
             blind: state.blind,
             unborn: state.unborn,
-            read_record: !state.history.marks.is_empty() || (state.blind && state.guarded),
+            read_record: !state.history.marks.is_empty()
+                || state.stamp.is_some()
+                || (state.blind && state.guarded),
         }
     }
 

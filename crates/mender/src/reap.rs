@@ -1,6 +1,6 @@
 //! Reaping: deleting the keys that have expired, and that nobody names again. It also tidies up after transactions whose
-//! servers have died, and drops what was kept for an export that has ended. On its way it finds the hidden keys of
-//! collections, for the [`Pruner`].
+//! servers have died, and drops what was kept for an export that has ended, and the stamps of empty buckets. On its way it
+//! finds the hidden keys of collections, for the [`Pruner`].
 //!
 //! A survey reads a run of slots on one replica, and then the headers of those that have a deadline, all in bulk.
 //! Only a bucket with an expired key gets a step of its own. Surveys are paced like the scrub, but what they free pays
@@ -13,10 +13,10 @@ use bytes::Bytes;
 use client::internal::{Janitor, Lane, Pruner};
 use fabric::Flush;
 use futures::{StreamExt, stream};
-use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, Tier, reapable_at_ms};
+use layout::{Bucket, Entry, Finding, Head, Header, Parsed, Role, SLOT_BYTES, State, Tier, reapable_at_ms};
 use protocol::Replica;
 use replica::cut::Cuts;
-use replica::{Fault, Node, Outlook, Retry, Step, register};
+use replica::{Fault, Node, Outlook, PoolTime, Retry, Step, register};
 
 use crate::config::Counts;
 use crate::kit::Kit;
@@ -114,6 +114,11 @@ fn is_due_by(entry: &Entry, time_ms: u64) -> bool {
     entry.role == Role::Kept || entry.expires_at_ms.is_some_and(|at| at < time_ms)
 }
 
+/// Whether an empty bucket takes room only for a stamp that counts no more. Any write drops that.
+fn is_spent(state: &State, now: PoolTime) -> bool {
+    state.has_only_stamp() && now.heed(state.stamp).is_none()
+}
+
 /// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
 async fn survey(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Survey, Fault> {
     let (geometry, first) = (step.geometry(), step.bucket);
@@ -153,7 +158,8 @@ async fn survey(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Survey, 
         let start = step.answer(replica, ticket).await?;
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
-            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) => {
+            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) && !is_spent(&it.state, now) => {
+                has_more_soon |= it.state.has_only_stamp();
                 has_more_soon |= it.state.entries.iter().any(|entry| is_due_by(entry, soon_ms));
                 pruner.note(*bucket, &it.state.entries);
             }
@@ -189,8 +195,11 @@ async fn reap(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Reaped, Fa
     let expired = entries.iter().filter(|entry| is_expired(entry));
     let keys = expired.filter(|entry| entry.part == 0).count() as u64;
     let cuts = Cuts::of(step);
+    let has_work = keys > 0
+        || entries.iter().any(|entry| cuts.have_done_with(entry))
+        || is_spent(&record.header.state, now);
     // This takes no guard, so it leaves the bucket to the next pass while a cut is being made.
-    if cuts.need_guard() || (keys == 0 && !entries.iter().any(|entry| cuts.have_done_with(entry))) {
+    if cuts.need_guard() || !has_work {
         let soon_ms = now.unix_ms() + soon.as_millis() as u64;
         let is_quiet = untidy.is_empty() && !entries.iter().any(|entry| is_due_by(entry, soon_ms));
         return Ok(Reaped { untidy, is_quiet, ..Reaped::default() });

@@ -7,6 +7,7 @@
 use std::rc::Rc;
 
 use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
+use protocol::clock::Stamp;
 use protocol::{Frozen, Rank, Taken, View};
 
 use crate::lease::Lease;
@@ -36,6 +37,7 @@ pub struct Load {
     frozen: Frozen,
     entries: Vec<Entry>,
     blobs: Blobs,
+    stamp: Option<Stamp>,
     is_last: bool,
     is_slow: bool,
     /// The parent has keys that move, in this round or another.
@@ -108,8 +110,8 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
     secure_read(step, state.rank).await?;
     let is_slow = split.is_slow || step.is_hauling();
     if !split.is_announced {
-        let (entries, blobs) = Default::default();
-        return Ok(Load { frozen, entries, blobs, is_last: false, is_slow, needs_shedding: false });
+        let (entries, blobs, stamp) = Default::default();
+        return Ok(Load { frozen, entries, blobs, stamp, is_last: false, is_slow, needs_shedding: false });
     }
     let needs_shedding = state.entries.iter().any(|entry| split.moves(step, entry));
 
@@ -132,7 +134,15 @@ pub async fn freeze(step: &Step, split: &Split) -> Result<Load, Fault> {
         entries.extend_from_slice(parts);
     }
     step.fetch(step.source_of(state.rank), &entries, None).await?;
-    Ok(Load { frozen, entries, blobs: step.blobs.take(), is_last, is_slow, needs_shedding })
+    Ok(Load {
+        frozen,
+        entries,
+        blobs: step.blobs.take(),
+        stamp: state.stamp,
+        is_last,
+        is_slow,
+        needs_shedding,
+    })
 }
 
 /// Adds `load` to the child, unless somebody else has borne it. Returns how far the split has then come.
@@ -148,6 +158,7 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
         let add_load = |state: &mut State| {
             let is_new = |entry: &&Entry| state.parts(entry.fingerprint).next().is_none();
             state.entries = load.entries.iter().filter(is_new).chain(&state.entries).copied().collect();
+            state.stamp = state.stamp.max(step.context().clock.now().heed(load.stamp));
             state.unborn = !load.is_last;
         };
         let tier = if tier == Tier::Delete && load.outgrows_reserve(step) { Tier::Settle } else { tier };

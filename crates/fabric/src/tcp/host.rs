@@ -43,8 +43,8 @@ impl Host for TcpHost {
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
-    fn unix_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    fn unix_us(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
     }
 
     #[expect(unsafe_code, reason = "rustix has no adjtimex")]

@@ -153,6 +153,7 @@ pub fn header() -> impl Strategy<Value = Header> {
                     author >> (author % 64),
                 )),
                 history,
+                stamp: (author % 5 < 2).then_some(protocol::clock::Stamp(!author)),
                 entries: entries.into(),
             },
         })

@@ -21,8 +21,8 @@ impl Host for Pausing {
         self.host.now()
     }
 
-    fn unix_ms(&self) -> u64 {
-        self.host.unix_ms()
+    fn unix_us(&self) -> u64 {
+        self.host.unix_us()
     }
 
     fn random(&self) -> u64 {

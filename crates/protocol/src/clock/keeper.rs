@@ -162,10 +162,14 @@ impl Timekeeper {
         let is_vague = all.width_ms() > self.tolerance_ms;
         let is_bounded = (!self.is_alarmed || allowance_ms == 0) && !(is_vague && self.awaits_verdict(own));
         let unix_ms = |clock_ms: i64| (own.steady_ms + clock_ms).max(0) as u64;
+        // The microseconds must start again just when the millisecond changes.
+        let rest_us = if all.most_ms == own.wall_ms { own.wall_rest_us } else { own.steady_rest_us };
         PoolTime {
             earliest_ms: if self.is_checked { unix_ms(all.least_ms) } else { 0 },
             served_after_ms: if may_be_behind { u64::MAX } else { unix_ms(used.and(ahead_ms).most_ms) },
             latest_ms: unix_ms(all.most_ms),
+            told_us: unix_ms(all.most_ms).saturating_mul(1000).saturating_add(rest_us.into()),
+            tolerance_ms: self.tolerance_ms as u64,
             is_vague,
             is_bounded,
             is_told: !is_vague || is_told(all.most_ms),

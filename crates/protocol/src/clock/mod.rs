@@ -10,11 +10,13 @@
 
 mod keeper;
 mod probation;
+mod stamp;
 mod votes;
 
 use serde::{Deserialize, Serialize};
 
 pub use keeper::Timekeeper;
+pub use stamp::Stamp;
 pub use votes::{Vote, Voter, Votes};
 
 /// A node follows a new majority, its first too, only once this many checks in a row have found it, and forgets a tie
@@ -22,12 +24,16 @@ pub use votes::{Vote, Voter, Votes};
 pub const CHECKS_REMEMBERED: usize = 4;
 
 /// This node's clocks at one instant.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Own {
     /// Its clock since boot.
     pub steady_ms: i64,
     /// Its wall clock, less that.
     pub wall_ms: i64,
+    /// How far the clock since boot is into its millisecond.
+    pub steady_rest_us: u16,
+    /// The same for the wall clock.
+    pub wall_rest_us: u16,
 }
 
 /// A moment by the pool's clocks, in milliseconds since 1970. Only a [`Timekeeper`] makes one.
@@ -37,6 +43,9 @@ pub struct PoolTime {
     /// The latest time by which the pool's deadlines may have been set.
     served_after_ms: u64,
     latest_ms: u64,
+    /// The latest in microseconds, or later if a [`Stamp`] asks for that.
+    told_us: u64,
+    tolerance_ms: u64,
     is_vague: bool,
     is_bounded: bool,
     is_told: bool,
@@ -48,6 +57,8 @@ impl PoolTime {
         earliest_ms: 0,
         served_after_ms: u64::MAX,
         latest_ms: 0,
+        told_us: 0,
+        tolerance_ms: 0,
         is_vague: true,
         is_bounded: false,
         is_told: false,
@@ -60,6 +71,8 @@ impl PoolTime {
             earliest_ms: ms,
             served_after_ms: ms,
             latest_ms: ms,
+            told_us: ms * 1000,
+            tolerance_ms: 0,
             is_vague: false,
             is_bounded: true,
             is_told: true,
@@ -95,13 +108,13 @@ impl PoolTime {
     /// about to judge, cannot say until it has looked at the others' again.
     #[inline]
     pub fn start_ms(self) -> Option<u64> {
-        self.is_bounded.then_some(self.latest_ms)
+        self.is_bounded.then_some(self.told_us / 1000)
     }
 
     /// For a caller that asks for the time, unless that is in doubt. A time to live begins there too.
     #[inline]
     pub fn told_ms(self) -> Option<u64> {
-        self.is_told.then_some(self.latest_ms)
+        self.is_told.then_some(self.told_us / 1000)
     }
 
     /// The latest clock that may be right, for ages and stamps. Do not compare a key's deadline with it.

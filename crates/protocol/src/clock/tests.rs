@@ -16,7 +16,7 @@ impl Node {
     fn new() -> Node {
         let mut keeper = Timekeeper::new(Voter { machine: 0, process: 0 }, TOLERANCE_MS);
         keeper.is_synchronised = true;
-        Node { keeper, own: Own { steady_ms: 0, wall_ms: WALL_MS } }
+        Node { keeper, own: Own { steady_ms: 0, wall_ms: WALL_MS, ..Own::default() } }
     }
 
     /// A new node that has heard the same for a while.

@@ -435,11 +435,10 @@ impl Host for Node {
         self.network.world.read_clock(&self.process)
     }
 
-    fn unix_ms(&self) -> u64 {
-        self.process
-            .clock
-            .unix_ms(self.network.world.now())
-            .saturating_add_signed(self.process.stepped_ms.get())
+    fn unix_us(&self) -> u64 {
+        let now = self.network.world.now();
+        let unix_ms = self.process.clock.unix_ms(now).saturating_add_signed(self.process.stepped_ms.get());
+        unix_ms * 1000 + u64::from(now.subsec_micros() % 1000)
     }
 
     fn since_boot(&self) -> Time {

@@ -535,8 +535,8 @@ impl Host for Toiling {
     }
 
     #[allow(clippy::disallowed_methods, reason = "it only passes the reading on")]
-    fn unix_ms(&self) -> u64 {
-        self.host.unix_ms() + self.toiled.get().as_millis() as u64
+    fn unix_us(&self) -> u64 {
+        self.host.unix_us() + self.toiled.get().as_micros() as u64
     }
 
     fn spawn(&self, task: LocalFuture<()>) {

@@ -212,8 +212,8 @@ impl Host for Unlucky {
     }
 
     #[allow(clippy::disallowed_methods, reason = "it only passes the reading on")]
-    fn unix_ms(&self) -> u64 {
-        self.0.unix_ms()
+    fn unix_us(&self) -> u64 {
+        self.0.unix_us()
     }
 
     fn spawn(&self, task: LocalFuture<()>) {
