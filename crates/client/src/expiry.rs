@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use layout::Entry;
+use replica::Stamp;
 
 /// When a key expires, after which it is absent for everybody.
 ///
@@ -50,6 +51,10 @@ pub fn to_unix_ms(time: SystemTime) -> u64 {
 /// The time that many milliseconds after 1970 began, or the nearest that a box can store.
 pub fn from_unix_ms(unix_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(Entry::clamp_deadline(unix_ms))
+}
+
+pub(crate) fn from_stamp(Stamp(unix_us): Stamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(unix_us)
 }
 
 /// The expiry for a deadline in milliseconds since 1970, if there is one.

@@ -11,7 +11,8 @@
 //! begin again. Only an abort does, and the oldest transaction is aborted by no other until its patience is over.
 //!
 //! A change that writes and depends on the time always runs a second time, once its intents have closed its keys. It
-//! does so if it reads the time, and if one of its keys has a deadline.
+//! does so if it reads the time, and if one of its keys has a deadline. One that asks for the microsecond does so even if it
+//! only reads. That run follows the [stamps](replica::Stamp) that the intents have met, and leaves its own beside them.
 //!
 //! A change that only reads usually writes nothing: it is enough that every key is still the same afterwards. An
 //! error is an answer like any other. A run that fails has only read, and counts only if its keys were a snapshot.
@@ -31,7 +32,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use protocol::Timeline;
-use replica::PoolTime;
+use replica::{PoolTime, Stamp};
 
 pub use self::slow::run_slowly;
 use crate::call::Trail;
@@ -42,7 +43,7 @@ use crate::once::check_key;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::{TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
-use crate::update::{Changes, Directory, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update};
+use crate::update::{Changes, Directory, Effects, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update};
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
 const PATIENCE_FACTOR: u32 = 4;
@@ -106,7 +107,9 @@ struct Run<T> {
     output: Result<T, Error>,
     /// `None` if it has only read.
     changes: Option<Changes>,
-    /// It has changes that depend on the time, so it counts only if its keys were closed when it ran.
+    /// It was told this microsecond, which all its buckets must get.
+    stamp: Option<Stamp>,
+    /// It has a stamp, or changes that depend on the time, so it counts only if its keys were closed when it ran.
     must_close: bool,
 }
 
@@ -135,6 +138,8 @@ struct Coordinator {
     is_starved: Cell<bool>,
     /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
     puts: Cell<bool>,
+    /// The latest stamp that its intents have met.
+    stamp: Cell<Option<Stamp>>,
     recall: Option<Recall>,
 }
 
@@ -231,6 +236,7 @@ impl Coordinator {
             is_slow: false,
             is_starved: Cell::new(false),
             puts: Cell::new(false),
+            stamp: Cell::new(None),
             recall: None,
         }
     }
@@ -317,7 +323,7 @@ impl Coordinator {
                         }
                     }
                 };
-                if run.changes.is_some() {
+                if run.writes() {
                     places.note_write();
                 }
                 self.attempt(excerpts, run, change).await
@@ -366,7 +372,7 @@ impl Coordinator {
         let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
         let mut run = self.apply(&excerpts, change).await;
         for _ in 0..SNAPSHOT_ROUNDS_MAX {
-            if run.changes.is_some() {
+            if run.writes() {
                 break;
             }
             let newer =
@@ -380,7 +386,7 @@ impl Coordinator {
                 break;
             }
         }
-        self.is_starved.update(|is_starved| is_starved || run.changes.is_none());
+        self.is_starved.update(|is_starved| is_starved || !run.writes());
         Ok(ControlFlow::Continue((excerpts, run)))
     }
 
@@ -460,12 +466,12 @@ impl Coordinator {
     /// The time for a run. A dispute between clocks may have begun since its keys were read.
     async fn agreed_time(&self) -> PoolTime {
         let clock = &self.shared.context().clock;
-        let now = clock.now();
-        if !now.is_vague() {
-            return now;
+        let mut now = clock.now();
+        if now.is_vague() {
+            Box::pin(clock.await_agreement(self.began, self.deadline)).await;
+            now = clock.now();
         }
-        Box::pin(clock.await_agreement(self.began, self.deadline)).await;
-        clock.now()
+        now.after(now.heed(self.stamp.get()))
     }
 
     fn apply_at<T>(
@@ -482,14 +488,15 @@ impl Coordinator {
         let outcome = Update::run_across(excerpts.iter(), &self.directory, now, change);
         let is_put = |change: &KeyChange| matches!(change, KeyChange::Put { .. });
         let puts = |changes: &Changes| changes.iter().any(|tag| tag.iter().any(is_put));
-        self.puts.set(matches!(&outcome, Ok((_, Some(changes))) if puts(changes)));
+        self.puts.set(matches!(&outcome, Ok((_, Effects { changes: Some(changes), .. })) if puts(changes)));
         match outcome {
-            Ok((_, Some(changes))) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
+            Ok((_, Effects { changes: Some(changes), .. })) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
                 Run::failed(TOO_MANY_BYTES)
             }
-            Ok(((output, told_time), changes)) => {
+            Ok(((output, told_time), Effects { changes, stamp })) => {
                 let rests_on_time = told_time || excerpts.iter().any(Excerpt::has_deadline);
-                Run { output: Ok(output), must_close: rests_on_time && changes.is_some(), changes }
+                let must_close = stamp.is_some() || (rests_on_time && changes.is_some());
+                Run { output: Ok(output), changes, stamp, must_close }
             }
             Err(error) => Run::failed(error),
         }
@@ -498,6 +505,10 @@ impl Coordinator {
 
 impl<T> Run<T> {
     fn failed(error: Error) -> Run<T> {
-        Run { output: Err(error), changes: None, must_close: false }
+        Run { output: Err(error), changes: None, stamp: None, must_close: false }
+    }
+
+    fn writes(&self) -> bool {
+        self.changes.is_some() || self.stamp.is_some()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::ValueKind;
-use client::internal::PoolTime;
+use client::internal::{PoolTime, Stamp};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ struct SentRequest {
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
-    Done { replies: Vec<SentReply>, changes: Vec<(usize, Option<SentValue>)> },
+    Done { replies: Vec<SentReply>, changes: Vec<(usize, Option<SentValue>)>, stamp: Option<Stamp> },
     Failed(SentReply),
 }
 
@@ -154,7 +154,11 @@ impl Job {
             Job::Run(commands) => commands.run(),
             Job::Compile(Word(source)) => match scripts::check_syntax(&Script::new(&source)).err() {
                 Some(Reply::Deferred) => Err(TOO_MUCH_MEMORY),
-                error => Ok(Outcome::Done { replies: convert(Vec::from_iter(error)), changes: Vec::new() }),
+                error => Ok(Outcome::Done {
+                    replies: convert(Vec::from_iter(error)),
+                    changes: Vec::new(),
+                    stamp: None,
+                }),
             },
         }
     }
@@ -169,7 +173,8 @@ impl Commands {
 
         let apply = |draft: &mut Draft| commands::apply_all(&requests, draft);
         let ran = Draft::run_on_snapshot(snapshot, &receive(self.keys), WORK_BYTES_MAX, apply);
-        let (replies, changes) = ran.map_err(|void| void.reply(TOO_MUCH_MEMORY))?;
+        let (replies, Changes { values: changes, stamp }) =
+            ran.map_err(|void| void.reply(TOO_MUCH_MEMORY))?;
         let replies =
             replies.map_err(|error| if error == Reply::Deferred { TOO_MUCH_MEMORY } else { error })?;
         let changed_bytes =
@@ -181,7 +186,7 @@ impl Commands {
             return Err(BEYOND_SHARE);
         }
         let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into))).collect();
-        Ok(Outcome::Done { replies: convert(replies), changes })
+        Ok(Outcome::Done { replies: convert(replies), changes, stamp })
     }
 }
 
@@ -194,9 +199,9 @@ impl Outcome {
     pub fn open(self) -> Result<(Vec<Reply>, Changes), Reply> {
         match self {
             Outcome::Failed(error) => Err(error.into()),
-            Outcome::Done { replies, changes } => {
+            Outcome::Done { replies, changes, stamp } => {
                 let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into)));
-                Ok((convert(replies), changes.collect()))
+                Ok((convert(replies), Changes { values: changes.collect(), stamp }))
             }
         }
     }

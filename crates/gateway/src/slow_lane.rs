@@ -3,7 +3,8 @@
 //! It tries them in an update first. If a script is too slow for that, a [helper process](crate::helpers) runs the
 //! commands on a snapshot. If they may write, a transaction keeps their keys closed from the snapshot to the write. So they
 //! take effect at the time that they were told, and lose no race. A call that will wait no longer aborts that
-//! transaction, and they begin again.
+//! transaction, and they begin again. Commands that only read go that way too, once they are seen to call `TIME`, for
+//! another script may have been told the snapshot's.
 //!
 //! A gateway's slow scripts on one tag take turns, so that they do not wait for each other with a helper in hand.
 
@@ -32,7 +33,7 @@ const OVERTAKEN: Reply = Reply::fixed_error(
 
 enum FirstTry {
     Done(Vec<Reply>),
-    /// Commands that only read need no other look at their keys.
+    /// Commands that only read seldom need another look at their keys.
     TooSlow(Option<Snapshot>),
 }
 
@@ -83,8 +84,10 @@ pub async fn run(
         FirstTry::Done(replies) => return Ok(replies),
         FirstTry::TooSlow(Some(snapshot)) => {
             let turn = await_turn(store, began_at).await?;
-            let (replies, _) = run_helper(store, began_at, turn, job(snapshot)?).await?;
-            return store.keep(Access::Read, replies);
+            let (replies, changes) = run_helper(store, began_at, turn, job(snapshot)?).await?;
+            if changes.stamp.is_none() || keys.is_empty() {
+                return store.keep(Access::Read, replies);
+            }
         }
         FirstTry::TooSlow(None) => {}
     }

@@ -11,6 +11,7 @@ use futures::future::select;
 use layout::{Note, TransactionId, Version};
 use protocol::Fate;
 use protocol::transaction::Decision;
+use replica::Stamp;
 
 use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
@@ -31,6 +32,8 @@ pub(super) struct Attempt {
     pub id: TransactionId,
     /// Whether the intents that it writes from now on close their keys.
     pub closes: Cell<bool>,
+    /// What those intents leave in their buckets.
+    stamp: Cell<Option<Stamp>>,
     wording: Wording,
     decision_note: Bytes,
     patience: Duration,
@@ -145,6 +148,7 @@ impl Coordinator {
         Ok(Attempt {
             id: TransactionId(host.random().max(4)),
             closes: Cell::new(false),
+            stamp: Cell::new(None),
             wording: Wording { note: note(&self.tags[..1], has_aliases), has_aliases },
             decision_note: note(&self.tags[1..], has_aliases),
             patience,
@@ -195,14 +199,19 @@ impl Coordinator {
 
     /// Stages the `run` on keys that have their intents, where it differs from what those have.
     pub(super) async fn stage_again<T>(&self, attempt: &Attempt, run: Run<T>) -> Result<Prepared<T>, Error> {
-        let Some(new_changes) = run.changes else { return Ok((run.output, false)) };
-        let due =
-            (0..self.tags.len()).filter(|&it| attempt.staged.borrow()[it].as_ref() != Some(&new_changes[it]));
+        if !run.writes() {
+            return Ok((run.output, false));
+        }
+        attempt.stamp.set(run.stamp);
+        let has_changes = run.changes.is_some();
+        let new_changes = run.changes.unwrap_or_else(|| self.no_changes());
+        let differs = |number: usize| attempt.staged.borrow()[number].as_ref() != Some(&new_changes[number]);
+        let due = (0..self.tags.len()).filter(|&number| run.stamp.is_some() || differs(number));
         match self
             .for_each(due, async |number| self.stage(attempt, &[number], None, &new_changes).await)
             .await
         {
-            Ok(_) => Ok((run.output, true)),
+            Ok(_) => Ok((run.output, has_changes)),
             Err(error) if is_refusal(error) => Ok((Err(error), false)),
             Err(error) => Err(error),
         }
@@ -272,7 +281,7 @@ impl Coordinator {
         changes: &Changes,
     ) -> Result<Vec<Newer>, Error> {
         let (id, wording, meter) = (attempt.id, attempt.wording.clone(), self.meter.clone());
-        let closes = attempt.closes.get();
+        let (closes, stamp) = (attempt.closes.get(), attempt.stamp.get());
         let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
         let hurries = decision_note.is_none() || self.is_starved.get();
@@ -302,7 +311,8 @@ impl Coordinator {
                 }
             });
             decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
-            Ok(newer.into_iter().flatten().collect())
+            update.leave_stamp(stamp);
+            Ok((Vec::from_iter(newer.into_iter().flatten()), update.stamp()))
         };
         let keys = Vec::from_iter(group.iter().flat_map(|&number| &self.tags[number].keys).cloned());
         if hurries && read.is_some() && group[0] == 0 {
@@ -312,7 +322,8 @@ impl Coordinator {
         let note = |number: usize, changes| attempt.staged.borrow_mut()[number] = Some(changes);
         group.iter().for_each(|&number| note(number, changes[number].clone()));
         let trail = &self.tags[group[0]].trail;
-        let newer: Vec<Newer> = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write).await?;
+        let (newer, met) = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write).await?;
+        self.stamp.update(|latest| latest.max(met));
         newer
             .iter()
             .for_each(|&(number, _)| note(number, vec![KeyChange::Keep; changes[number].len()].into()));

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use layout::{Blob, Entry, ValueKind, Version};
-use replica::PoolTime;
+use replica::{PoolTime, Stamp};
 use smallvec::SmallVec;
 
 use super::{Keys, PANICKED, Update};
@@ -33,6 +33,14 @@ pub enum KeyChange {
 
 /// What a run has done to the keys of each excerpt, in their order.
 pub type Changes = Vec<Rc<[KeyChange]>>;
+
+/// What a run across tags has done.
+pub struct Effects {
+    /// `None` if it has only read.
+    pub changes: Option<Changes>,
+    /// The last microsecond that it was told, if any.
+    pub stamp: Option<Stamp>,
+}
 
 /// The keys of a call as they were in its bucket.
 pub struct Excerpt(Update);
@@ -85,6 +93,7 @@ impl Update {
             entries: self.values_of_keys().map(|(_, entry)| *entry).collect(),
             blobs: self.values_of_keys().filter(|_| with_values).map(copy).collect(),
             keys: self.keys.clone(),
+            stamp: None.into(),
             told_time: false.into(),
             new_deadlines: Vec::new(),
             saw_time: false.into(),
@@ -97,13 +106,13 @@ impl Update {
         })
     }
 
-    /// Runs `change` on copies of `excerpts`. The changes are `None` if it has only read.
+    /// Runs `change` on copies of `excerpts`.
     pub(crate) fn run_across<'a, T>(
         excerpts: impl Iterator<Item = &'a Excerpt> + Clone,
         directory: &Rc<Directory>,
         now: PoolTime,
         change: impl FnOnce(&mut Update) -> T,
-    ) -> Result<(T, Option<Changes>), Error> {
+    ) -> Result<(T, Effects), Error> {
         let mut copies: Vec<Update> = excerpts.clone().map(|it| Update { now, ..it.0.clone() }).collect();
         for copy in &mut copies {
             copy.expire_keys(&copy.keys.clone());
@@ -112,6 +121,7 @@ impl Update {
             entries: SmallVec::new(),
             blobs: SmallVec::new(),
             keys: Keys::new(),
+            stamp: None.into(),
             told_time: false.into(),
             new_deadlines: Vec::new(),
             saw_time: false.into(),
@@ -130,7 +140,7 @@ impl Update {
                 copies.iter().try_fold(whole.run?, |any, copy| Ok::<_, Error>(any | copy.run?))?;
             let changes =
                 || excerpts.zip(copies).map(|(before, after)| after.changes_since(before)).collect();
-            Ok((output, has_changed.then(changes)))
+            Ok((output, Effects { changes: has_changed.then(changes), stamp: whole.stamp() }))
         };
         catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(PANICKED))
     }

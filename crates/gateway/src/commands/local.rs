@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use client::internal::Stamp;
 use subtle::ConstantTimeEq;
 
 use crate::reply::{Answer, Protocol, Reply, integer, quoted};
@@ -35,12 +36,12 @@ pub fn echo(_: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 pub fn time(session: &mut Session, _: &[Bytes]) -> Answer {
-    Ok(time_at(session.store.pool_time().told_ms().ok_or(client::Error::ClocksDisagree)?))
+    Ok(time_at(session.store.pool_time().stamp().ok_or(client::Error::ClocksDisagree)?))
 }
 
 /// Seconds and microseconds.
-pub fn time_at(unix_ms: u64) -> Reply {
-    Reply::Array([unix_ms / 1000, unix_ms % 1000 * 1000].map(|part| Reply::bulk(part.to_string())).into())
+pub fn time_at(Stamp(unix_us): Stamp) -> Reply {
+    Reply::Array([unix_us / 1_000_000, unix_us % 1_000_000].map(|part| Reply::bulk(part.to_string())).into())
 }
 
 /// Every write that was acknowledged is durable on two boxes, which Redis would call a primary and one replica.

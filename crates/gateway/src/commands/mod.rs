@@ -360,7 +360,7 @@ impl Request {
     /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
         let Action::Keyed { run, writes, .. } = self.command.action else {
-            return local::time_at(draft.unix_ms());
+            return local::time_at(draft.tell_time());
         };
         // Each word may name a key, which takes a search and a place in the reply.
         if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
@@ -371,6 +371,7 @@ impl Request {
             Run::Function(run) => run(draft, &self.words),
             Run::Script(naming) => {
                 let binding = self.binding.as_ref().expect("a script is bound before it runs");
+                draft.move_time_on();
                 let call = if writes { call_from_script } else { read_from_script };
                 scripts::run(draft, binding, naming, &self.words, call)
             }

@@ -141,6 +141,19 @@ fn a_pool_rests_though_a_writer_has_left_its_guard_on_an_empty_bucket() {
 }
 
 #[test]
+fn a_pool_rests_though_updates_have_left_their_stamps() {
+    rests_after(async |caller| {
+        assert_eq!(caller.server.put("present", "x").await, Ok(()));
+        for key in ["present", "absent"] {
+            assert!(caller.server.update([key], |update| update.now()).await.is_ok());
+        }
+        // So long they still count.
+        let context = &caller.server.node().context;
+        context.host.sleep(context.timing.clock.tolerance).await;
+    });
+}
+
+#[test]
 fn after_a_power_loss_each_slot_is_read_once() {
     const SURVEYS: usize = 8;
     let adjust = |recipe: &mut Recipe| {

@@ -21,6 +21,7 @@ mod shortage;
 mod small_answers;
 mod stops;
 mod strangers;
+mod time;
 mod transactions;
 mod transport;
 mod whole_or_nothing;
