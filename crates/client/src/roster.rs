@@ -57,6 +57,11 @@ impl<C: Serialize + DeserializeOwned> Roster<C> {
         Roster { server, id, beat: 0, places: BTreeMap::new(), peers: BTreeMap::new() }
     }
 
+    /// Whether a card fits its place, as each must.
+    pub fn fits(card: &C) -> bool {
+        layout::seal(&(u64::MAX, u64::MAX, card)).len() <= Scratch::CARD_BYTES
+    }
+
     /// Shows `card` to the others, and returns the cards of those that live. `None` if no box has answered.
     pub async fn beat(&mut self, card: &C) -> Option<Vec<&C>> {
         let tables = self.read_tables().await;

@@ -47,17 +47,21 @@ impl KnownMap {
         self.oldest().is_some_and(|known| known.changes() == map.changes())
     }
 
+    /// `None` if the client may have any map.
     fn oldest(&self) -> Option<&Arc<SlotMap>> {
-        self.suspicion.as_ref().filter(|it| !it.is_lifted()).map(|it| &it.map).or(self.map.as_ref())
+        self.suspicion.as_ref().filter(|it| !it.is_lifted()).map_or(&self.map, |it| &it.map).as_ref()
     }
 
     /// The client has named a key of this hash slot.
     pub fn note_call(&mut self, map: &Arc<SlotMap>, slot: HashSlot) {
-        let changes = map.changes();
-        let Some(known) = self.oldest().filter(|known| known.changes() != changes).cloned() else { return };
+        if self.is(map) {
+            return;
+        }
+        let (changes, known) = (map.changes(), self.oldest().cloned());
         self.streak.take_if(|streak| streak.changes != changes);
         let begin = || {
-            Streak { changes, slots_wanted: slots_wanted(&known, map), calls: 0, slots: Vec::new() }.into()
+            let slots_wanted = known.map_or(SLOTS_MAX, |known| slots_wanted(&known, map));
+            Streak { changes, slots_wanted, calls: 0, slots: Vec::new() }.into()
         };
         let streak = self.streak.get_or_insert_with(begin);
         if !map.own_share().slots().contains(&slot.index()) {

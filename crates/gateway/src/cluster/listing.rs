@@ -6,7 +6,7 @@
 //!
 //! - while the gateways' maps differ;
 //! - during the **overlap** after a change, which lasts until the scans from before it have ended, and a minute more;
-//! - on a connection from before a change, or from an [origin](super::origins) that may hold an old list, until its client
+//! - on a connection from before a change, or from an [origin](super::origins) that is not known to have the new list, until its client
 //!   has [shown](super::known_map) that it knows the new map.
 //!
 //! Two gateways that see each other thus never list shares by two maps within one overlap. A scan keeps the share that

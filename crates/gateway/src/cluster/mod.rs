@@ -62,6 +62,11 @@ impl State {
         }
         self.map = map;
     }
+
+    fn show(&mut self, card: &mut Card) {
+        self.overlap.show(card);
+        self.origins.show(card, &self.map);
+    }
 }
 
 impl Cluster {
@@ -89,23 +94,25 @@ impl Cluster {
         map_for_clients.clone()
     }
 
-    /// The same for a question that programs ask too. Their library then keeps its old map.
+    /// The same for a question that programs ask too. Their library may then keep its old map.
     pub fn map_for_program(&self, peer: &str) -> Arc<SlotMap> {
-        let State { map_for_clients, overlap, origins, .. } = &mut *self.state();
+        let State { map, map_for_clients, overlap, origins, .. } = &mut *self.state();
         overlap.note_client();
-        origins.show_in_passing(origin_of(peer), map_for_clients);
+        if Arc::ptr_eq(map, map_for_clients) {
+            origins.show_in_passing(origin_of(peer), map);
+        }
         map_for_clients.clone()
     }
 
     /// What the client of a new connection from `peer` is taken to know.
     pub fn map_known_at(&self, peer: &str) -> KnownMap {
-        let State { map, origins, .. } = &*self.state();
+        let State { map, origins, .. } = &mut *self.state();
         let mut known = KnownMap::new(map);
         known.suspicion = origins.suspect(origin_of(peer), map);
         known
     }
 
-    /// Whether a listing on a new connection is of this gateway's share.
+    /// Whether a client that has fetched the map gets this gateway's share.
     pub fn lists_shares(&self) -> bool {
         let state = self.state();
         state.overlap.is_over(&state.map)
@@ -144,8 +151,7 @@ impl Cluster {
             let partitions_out = roster.partitions_out_of_reach();
             beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
             card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
-            self.state().overlap.show(&mut card);
-            self.state().origins.show(&mut card);
+            self.state().show(&mut card);
             let others: Option<Vec<Card>> = match roster.beat(&card).await {
                 Some(others) => Some(others.into_iter().cloned().collect()),
                 // It reaches no box. Its clients can do no worse with the gateways that it last knew.

@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 /// A hash of the address that a client comes from.
-pub type Origin = u16;
+pub type Origin = u32;
 
 /// What a gateway tells the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Card {
     pub partitions_out: u32,
     /// The [origins](super::origins) that it has just told of that map.
     pub told: Vec<Origin>,
+    /// Those that have just asked it for the nodes.
+    pub shown: Vec<Origin>,
 }
 
 impl Card {
@@ -74,6 +76,11 @@ impl SlotMap {
 
     pub fn own(&self) -> &Card {
         &self.cards[self.own_index]
+    }
+
+    /// Its place among the [gateways](SlotMap::gateways).
+    pub fn own_index(&self) -> usize {
+        self.own_index
     }
 
     pub fn is_cut_off(&self, card: &Card) -> bool {

@@ -22,6 +22,8 @@ struct Cluster {
     pool: Rc<Pool>,
     /// The port of each is its index. The last one has not started at first.
     gateways: RefCell<[Option<Thread>; 4]>,
+    /// Where new connections come from.
+    machine: Cell<u32>,
 }
 
 /// The strings and numbers of a reply, however they are nested. `None` for an error, or a broken connection.
@@ -50,6 +52,20 @@ impl Cluster {
         self.gateways.borrow_mut()[index].take().inspect(|it| self.pool.world.kill(&it.process));
     }
 
+    /// Restarts all gateways, with the last one among them, and waits until they list shares.
+    async fn start_anew_with_one_more(&self) {
+        (0..3).for_each(|index| self.kill(index));
+        (0..4).for_each(|index| self.start(index));
+        self.pause(OVERLAP_MS).await;
+    }
+
+    async fn ask_for_nodes(&self, index: usize) -> Client {
+        let mut client = self.connect(index).unwrap();
+        client.0.write_all(b"CLUSTER NODES\r\nPING\r\n").await.unwrap();
+        while !client.line().await.is_ok_and(|line| line == "+PONG") {}
+        client
+    }
+
     async fn pause(&self, length_ms: usize) {
         self.pool.world.sleep(ms(length_ms)).await;
     }
@@ -59,7 +75,7 @@ impl Cluster {
         let id = self.pool.operator().random();
         self.gateways.borrow()[index].as_ref()?.service.accept(
             id,
-            String::new(),
+            format!("machine{}:1", self.machine.get()),
             (),
             theirs,
             Vec::new(),
@@ -146,7 +162,7 @@ fn play(seed: u64, story: impl AsyncFnOnce(&Cluster) -> Result<(), String> + 'st
     let verdict = run(Pool::new(world, recipe), async move |pool| {
         pool.init().await?;
         pool.network.set_weather(Weather::CALM);
-        let cluster = Cluster { pool, gateways: RefCell::default() };
+        let cluster = Cluster { pool, gateways: RefCell::default(), machine: Cell::new(0) };
         (0..3).for_each(|index| cluster.start(index));
         cluster.pause(2000).await;
         for key in 0..KEYS {
@@ -286,7 +302,7 @@ fn a_client_that_took_its_list_while_a_gateway_was_down_misses_no_key() {
     });
 }
 
-/// docs/known-issues.md. Its connections look just like those of the other program.
+/// A limit in docs/guarantees.md. Its connections look just like those of the other program.
 #[test]
 #[should_panic(expected = "keys are missed")]
 fn a_client_with_an_old_list_misses_no_key_though_another_at_its_address_has_fetched_the_map() {
@@ -339,6 +355,74 @@ fn a_program_that_asks_for_the_nodes_is_not_taken_to_know_the_map() {
         }
         expect_all(&keys)?;
         expect_all(&cluster.keys_of(0..3).await)
+    });
+}
+
+#[test]
+fn a_client_with_a_list_from_before_all_gateways_restarted_misses_no_key() {
+    play(0, async |cluster| {
+        cluster.start_anew_with_one_more().await;
+        expect_all(&cluster.keys_of(0..3).await)?;
+        // Nor does it help that others fetch the map, or that its program asks those that it knows for the nodes.
+        cluster.machine.set(1);
+        cluster.expect_each_key_once().await?;
+        cluster.machine.set(0);
+        let mut keys = Vec::new();
+        for mut client in join_all((0..3).map(|index| cluster.ask_for_nodes(index))).await {
+            keys.extend(ask(&mut client, "KEYS *").await.unwrap());
+        }
+        expect_all(&keys)?;
+        expect_all(&cluster.keys_of(0..3).await)?;
+        cluster.expect_each_key_once().await
+    });
+}
+
+#[test]
+fn a_client_with_a_list_from_before_the_gateways_restarted_in_turn_misses_no_key() {
+    play(0, async |cluster| {
+        cluster.start(3);
+        for index in 0..3 {
+            cluster.pause(3000).await;
+            cluster.kill(index);
+            cluster.start(index);
+        }
+        cluster.pause(OVERLAP_MS + 5000).await;
+        expect_all(&cluster.keys_of(0..3).await)
+    });
+}
+
+/// As `redis-cli --cluster` and Lettuce do.
+#[test]
+fn no_key_repeats_for_a_client_that_asks_every_gateway_for_the_nodes() {
+    play(0, async |cluster| {
+        cluster.start_anew_with_one_more().await;
+        let mut keys = Vec::new();
+        for mut client in join_all((0..4).map(|index| cluster.ask_for_nodes(index))).await {
+            keys.extend(ask(&mut client, "KEYS *").await.unwrap());
+        }
+        assert_eq!([keys.len(), cluster.keys_of(0..4).await.len()], [KEYS; 2]);
+        expect_all(&keys)
+    });
+}
+
+#[test]
+fn no_key_repeats_for_a_fleet_that_has_fetched_the_map_all_at_once() {
+    play(0, async |cluster| {
+        let mut fleet = Vec::new();
+        for machine in 1..=100 {
+            cluster.machine.set(machine);
+            cluster.gateways_told_by(0).await.unwrap();
+            fleet.push([0, 1, 2].map(|index| cluster.connect(index).unwrap()));
+        }
+        cluster.pause(10_000).await;
+        for clients in &mut fleet {
+            let counts = join_all(clients.iter_mut().map(|client| ask(client, "DBSIZE"))).await;
+            assert_eq!(
+                counts.into_iter().map(|it| it.unwrap()[0].parse::<usize>().unwrap()).sum::<usize>(),
+                KEYS
+            );
+        }
+        Ok(())
     });
 }
 
