@@ -17,7 +17,7 @@ pub struct Config {
     pub size_bytes: u64,
     pub listen: SocketAddr,
     /// The addresses by which servers dial this box, spelled as in the pool file. It refuses a server that
-    /// dialled any other. If there are none, the box works out its address, as SECURITY.md describes.
+    /// dialled any other. If there are none, its address is `listen`, which must then name one IP address.
     pub advertise: Vec<String>,
     pub threads: usize,
     pub pool: PoolFile,

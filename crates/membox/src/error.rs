@@ -12,6 +12,11 @@ use crate::medium::Medium;
 pub enum Error {
     #[error("cannot listen on {0}: {1}; stop what uses that address, or choose another")]
     Listen(SocketAddr, io::Error),
+    #[error(
+        "a box that listens on {0} cannot tell which of the pool's boxes it is; add --advertise HOST:PORT, with its \
+         address as the pool file spells it"
+    )]
+    NoAddress(SocketAddr),
     #[error("cannot use the region file {0}: {1}; check its path and permissions")]
     File(PathBuf, io::Error),
     #[error("another process is using the region file {0}; stop it, or give this box a file of its own")]

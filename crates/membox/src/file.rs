@@ -28,7 +28,6 @@ pub struct RegionFile {
     pub mapping: Arc<Mapping>,
     pub medium: Medium,
     pub durability: Durability,
-    pub learned_address: Option<String>,
     pub unreserved: Option<Unreserved>,
 }
 
@@ -48,31 +47,20 @@ impl RegionFile {
         let open = || {
             let platform = Platform { medium, by_rdma: config.rdma.is_some(), vouch: config.vouch };
             let durability = platform.durability().or_else(|doubt| config.stand_in(medium, doubt))?;
-            let (mapping, learned_address) = match length_bytes {
+            let mapping = match length_bytes {
                 _ if is_device => opening.open_device()?,
-                0 => (opening.create()?, None),
+                0 => opening.create()?,
                 _ => opening.reopen(length_bytes)?,
             };
-            Ok((durability, mapping, learned_address))
+            Ok((durability, mapping))
         };
-        let (durability, mapping, learned_address) = open().inspect_err(|_: &Error| {
+        let (durability, mapping) = open().inspect_err(|_: &Error| {
             if length_bytes == 0 && !is_device {
                 let _ = if existed { opening.file.set_len(0) } else { fs::remove_file(path) };
             }
         })?;
         let unreserved = if is_device || config.sparse { None } else { opening.complete_reservation()? };
-        Ok(RegionFile {
-            unreserved,
-            file: opening.file.into(),
-            mapping: mapping.into(),
-            medium,
-            durability,
-            learned_address,
-        })
-    }
-
-    pub fn header_writer(&self) -> header::Writer {
-        if self.medium.is_persistent_memory() { self.mapping.clone() } else { self.file.clone() }
+        Ok(RegionFile { unreserved, file: opening.file.into(), mapping: mapping.into(), medium, durability })
     }
 }
 
@@ -108,7 +96,7 @@ impl Opening<'_> {
         if !is_valid_size(size_bytes) {
             return Err(Error::Size(self.config.size_bytes));
         }
-        let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
+        let header = Header { pool: self.config.pool.id_digest(), size_bytes };
         // The header is durable before the file grows, so a crash leaves nothing that we cannot finish.
         let write = || {
             reservation::write_in_place(&self.file)?;
@@ -120,8 +108,7 @@ impl Opening<'_> {
         self.map(size_bytes)
     }
 
-    /// Also returns the address that the box has learned.
-    fn reopen(&self, length_bytes: u64) -> Result<(Mapping, Option<String>), Error> {
+    fn reopen(&self, length_bytes: u64) -> Result<Mapping, Error> {
         if length_bytes < HEADER_BYTES {
             return Err(Error::NotARegion(self.config.file.clone()));
         }
@@ -129,11 +116,11 @@ impl Opening<'_> {
         // A file that is only a header was being created when its box died.
         let header =
             self.read_header(&self.file, |size_bytes| [size_bytes, HEADER_BYTES].contains(&length_bytes))?;
-        Ok((self.map(header.size_bytes)?, header.learned_address))
+        self.map(header.size_bytes)
     }
 
     /// A device has its size already, and is reached only through its mapping.
-    fn open_device(&self) -> Result<(Mapping, Option<String>), Error> {
+    fn open_device(&self) -> Result<Mapping, Error> {
         let size_bytes = medium::device_bytes(&self.file).map_err(|error| self.failed(error))?;
         if !is_valid_size(size_bytes) {
             return Err(Error::Size(size_bytes));
@@ -141,21 +128,20 @@ impl Opening<'_> {
         let mapping = Mapping::direct(&self.file, size_bytes as usize).map_err(|error| self.failed(error))?;
         // Nothing is ever cleared here: a region that has lost its header may still be the last copy of some key.
         if mapping.words().iter().all(|word| word.load(Relaxed) == 0) {
-            let header = Header { pool: self.config.pool.id_digest(), size_bytes, learned_address: None };
+            let header = Header { pool: self.config.pool.id_digest(), size_bytes };
             mapping.write_all_at(&header.encode(), 0).map_err(|error| self.failed(error))?;
         }
         // The usual advice is to delete the file, which must not be done to a device.
-        let header =
-            self.read_header(&mapping, |recorded| recorded == size_bytes).map_err(|error| match error {
-                Error::NotARegion(path) | Error::DamagedHeader(path) | Error::OtherPool(path) => {
-                    Error::DeviceInUse(path)
-                }
-                other => other,
-            })?;
+        self.read_header(&mapping, |recorded| recorded == size_bytes).map_err(|error| match error {
+            Error::NotARegion(path) | Error::DamagedHeader(path) | Error::OtherPool(path) => {
+                Error::DeviceInUse(path)
+            }
+            other => other,
+        })?;
         if self.config.populate {
             mapping.populate();
         }
-        Ok((mapping, header.learned_address))
+        Ok(mapping)
     }
 
     /// Checks that the header is this pool's and that its size `fits`, and repairs a damaged copy.

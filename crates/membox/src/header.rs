@@ -2,17 +2,15 @@
 //!
 //! ```text
 //! at 0 and 2048     "PPOOLREG" | format u64 | pool id [16] | size of the file u64 | zeros | crc32c
-//! at 512 and 2560   length u8 | the address that the box has learned | zeros | crc32c        or all zeros
 //! at 1024           the [odometer](crate::origin::Odometer) u64, without a checksum: any value will do
 //! ```
 //!
-//! Each of the first two lines is one sector of 512 bytes, and is stored twice. No field is believed unless its sector's
+//! The first line is one sector of 512 bytes, and is stored twice. No field is believed unless its sector's
 //! checksum is right, so damage is never mistaken for another pool or another format. Later formats must
 //! keep the magic, the format and the checksum where they are.
 
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 
 pub const FORMAT: u64 = fabric::FORMAT_VERSION as u64;
 /// The region begins this far into its file.
@@ -23,21 +21,16 @@ const MAGIC: &[u8; 8] = b"PPOOLREG";
 const SECTOR_BYTES: usize = 512;
 const PAYLOAD_BYTES: usize = SECTOR_BYTES - 4;
 const FIELD_BYTES: usize = 40;
-/// The sectors that hold the copies of each line.
+/// The sectors that hold the copies of the fields.
 const FIELD_SECTORS: [usize; 2] = [0, 4];
-const ADDRESS_SECTORS: [usize; 2] = [1, 5];
 
 pub type Page = [u8; HEADER_BYTES as usize];
-/// The way to change a header: through the file, or on persistent memory through the mapping.
-pub type Writer = Arc<dyn FileExt + Send + Sync>;
 type Sector = [u8; SECTOR_BYTES];
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Header {
     pub pool: [u8; 16],
     pub size_bytes: u64,
-    /// See [`Identity`](crate::identity::Identity).
-    pub learned_address: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -55,16 +48,11 @@ impl Header {
         for index in FIELD_SECTORS {
             sectors[index] = seal(&fields);
         }
-        if let Some(address) = &self.learned_address {
-            for index in ADDRESS_SECTORS {
-                sectors[index] = address_sector(address);
-            }
-        }
         page
     }
 
     pub fn decode(page: &Page) -> Result<Header, Unreadable> {
-        let fields = sound_copy(page, FIELD_SECTORS).ok_or_else(|| diagnose(page))?;
+        let fields = sound_copy(page).ok_or_else(|| diagnose(page))?;
         let word = |at: usize| u64::from_le_bytes(*fields[at..].first_chunk().expect("within the sector"));
         if !fields.starts_with(MAGIC) {
             return Err(Unreadable::NotAHeader);
@@ -72,10 +60,8 @@ impl Header {
         if word(8) != FORMAT {
             return Err(Unreadable::OtherFormat(word(8)));
         }
-        let learned_address = sound_copy(page, ADDRESS_SECTORS)
-            .map(|payload| String::from_utf8_lossy(&payload[1..][..payload[0].into()]).into_owned());
         let pool = *fields[16..].first_chunk().expect("within the sector");
-        Ok(Header { pool, size_bytes: word(32), learned_address })
+        Ok(Header { pool, size_bytes: word(32) })
     }
 }
 
@@ -92,12 +78,6 @@ fn diagnose(page: &Page) -> Unreadable {
     }
 }
 
-/// Records the address that a box has learned. The file's next sync makes it durable.
-pub fn write_address(file: &dyn FileExt, address: &str) -> io::Result<()> {
-    let sector = address_sector(address);
-    ADDRESS_SECTORS.iter().try_for_each(|index| file.write_all_at(&sector, (index * SECTOR_BYTES) as u64))
-}
-
 /// Rewrites the sectors of `found` that differ from `header`, and leaves the sound copies alone.
 pub fn repair(file: &dyn FileExt, found: &Page, header: &Header) -> io::Result<()> {
     let wanted = header.encode();
@@ -109,11 +89,6 @@ pub fn repair(file: &dyn FileExt, found: &Page, header: &Header) -> io::Result<(
     Ok(())
 }
 
-fn address_sector(address: &str) -> Sector {
-    let length = u8::try_from(address.len()).expect("a handshake carries no longer address");
-    seal(&[&[length], address.as_bytes()].concat())
-}
-
 fn seal(payload: &[u8]) -> Sector {
     let mut sector = [0; SECTOR_BYTES];
     sector[..payload.len()].copy_from_slice(payload);
@@ -122,9 +97,9 @@ fn seal(payload: &[u8]) -> Sector {
     sector
 }
 
-/// The payload of the first of these sectors whose checksum is right.
-fn sound_copy(page: &Page, sectors: [usize; 2]) -> Option<&[u8]> {
-    sectors.into_iter().find_map(|index| {
+/// The payload of the first copy whose checksum is right.
+fn sound_copy(page: &Page) -> Option<&[u8]> {
+    FIELD_SECTORS.into_iter().find_map(|index| {
         let (payload, checksum) = page[index * SECTOR_BYTES..][..SECTOR_BYTES].split_at(PAYLOAD_BYTES);
         (crc_fast::crc32_iscsi(payload).to_le_bytes() == checksum).then_some(payload)
     })
@@ -135,7 +110,7 @@ mod tests {
     use super::*;
 
     fn header() -> Header {
-        Header { pool: [7; 16], size_bytes: 1 << 30, learned_address: Some("box1:7100".into()) }
+        Header { pool: [7; 16], size_bytes: 1 << 30 }
     }
 
     #[test]

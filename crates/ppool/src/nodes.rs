@@ -29,7 +29,7 @@ pub struct BoxArgs {
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7100")]
     listen: SocketAddr,
     /// The address by which servers dial this box, as in the pool file. It refuses servers that dialled
-    /// another [default: --listen if the pool file lists that, or else the first address that it is dialled by]
+    /// another. It is needed with --listen 0.0.0.0, a host name, a proxy or NAT [default: --listen]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     advertise: Vec<String>,
     /// Threads that serve connections [default: 2]

@@ -117,10 +117,15 @@ impl Pool {
 
     /// Starts one more box of 64 MiB, which is not yet in the map.
     pub fn spawn_box(&mut self, name: &str, address: &str) {
+        self.spawn_box_behind(name, address, address);
+    }
+
+    /// The same for one that servers dial as `public`.
+    pub fn spawn_box_behind(&mut self, name: &str, address: &str, public: &str) {
         let file = self.path(&format!("{name}.region"));
         let args =
             ["box", "--file", &file, "--size", "64M", "--threads", "1", "--listen", address, "--volatile"];
-        self.spawn_server(name, &mut self.command(&args), address);
+        self.spawn_server(name, self.command(&args).args(["--advertise", public]), address);
     }
 
     /// SIGKILL for every process, which to the boxes is a power loss. `up` takes its children with it.

@@ -175,7 +175,8 @@ impl Pool {
     fn hide_behind_proxy(&mut self, name: &str, index: usize) -> Result<()> {
         let private = reserve_address(Ipv4Addr::LOCALHOST)?;
         let node = self.nodes.get_mut(name).context("nodes.json lacks a box")?;
-        node.argv.iter_mut().filter(|word| **word == node.addr).for_each(|word| word.clone_from(&private));
+        let public = node.addr.clone();
+        replace_flag(node, "--listen", &["--listen", &private, "--advertise", &public])?;
         self.network.forward(index, &node.addr, private)
     }
 
@@ -190,7 +191,8 @@ impl Pool {
             ..self.nodes["box0"].clone()
         };
         replace_flag(&mut node, "--file", &["--file", &file.display().to_string()])?;
-        replace_flag(&mut node, "--listen", &["--listen", &addr])?;
+        // The first box is behind a proxy, or not, as the run has chosen.
+        _ = replace_flag(&mut node, "--advertise", &[]);
         self.nodes.insert(SPARE.into(), node);
         self.hide_behind_proxy(SPARE, self.names("box").len() - 1)?;
         self.revive(SPARE).map(|()| addr)

@@ -98,27 +98,24 @@ fn a_new_witness_that_the_pool_file_lists_does_not_pass_for_another() {
 }
 
 #[test]
-fn a_box_behind_a_proxy_and_a_dns_name_learns_its_address_and_keeps_it() {
-    let (_directory, config) = config(IN_MEMORY);
+fn a_box_behind_a_proxy_and_a_dns_name_answers_to_the_address_that_it_is_told() {
+    let (_directory, mut config) = config(IN_MEMORY);
     let (proxy, public) = listen();
     let public = public.replace("127.0.0.1", "localhost");
-    let (dead_port, dead_box) = listen();
-
-    let (running, _) = start(&config);
-    let mut stranger = config.clone();
-    stranger.pool.secret = fabric::Secret::generate();
-    forward(&dead_port, running.address());
-    assert!(dial(&stranger, &dead_box).is_err(), "and the box learns nothing from it");
-    forward(&proxy, running.address());
-    dial(&config, &public).unwrap();
-    drop(running);
-
+    config.advertise = vec![public.clone()];
     let (running, target) = start(&config);
-    forward(&dead_port, running.address());
-    assert_other_box(dial(&config, &dead_box));
+
+    assert_other_box(dial(&config, &target.address));
     forward(&proxy, running.address());
     dial(&config, &public).unwrap();
-    dial(&config, &target.address).unwrap();
+}
+
+#[test]
+fn a_box_that_listens_on_every_address_does_not_start_unless_it_is_told_its_own() {
+    let (_directory, config) = config(IN_MEMORY);
+    let config = Config { listen: "0.0.0.0:0".parse().unwrap(), ..config };
+    let refusal = membox::start(config.clone()).err().expect("it has started").to_string();
+    assert!(refusal.contains("--advertise") && !config.file.exists(), "{refusal}");
 }
 
 /// The attacker's two sockets.
@@ -233,9 +230,7 @@ fn a_server_believes_no_forged_reply_or_refusal() {
     }
 }
 
-/// To the box this looks just like the proxy of the test that learns a name.
 #[test]
-#[should_panic(expected = "one box passed for another: Ok")]
 fn a_new_box_that_is_told_no_address_does_not_pass_for_another() {
     let (_directory, config) = config(IN_MEMORY);
     let (dead_port, dead_box) = listen();

@@ -193,7 +193,7 @@ fn init_ends_when_a_box_stops_answering_while_it_is_formatted() {
     let [relay, addresses @ ..] = [(); 4].map(|()| free_address());
     pool.run(&["init", "--write-only", &relay, &addresses[1], &addresses[2]]);
     for (index, address) in addresses.iter().enumerate() {
-        pool.spawn_box(&format!("box{index}"), address);
+        pool.spawn_box_behind(&format!("box{index}"), address, if index == 0 { &relay } else { address });
     }
     let listener = TcpListener::bind(relay).unwrap();
     let [hidden, ..] = addresses;
