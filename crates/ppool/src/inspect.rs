@@ -217,6 +217,13 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             "WITNESS   {address} is {state}; {cure}. Until then the loss of another box may stop its keys"
         )?;
     }
+    if let machines @ 1..=2 = status.clock_machines {
+        let machines = if machines == 1 { "one machine" } else { "two machines" };
+        writeln!(
+            output,
+            "CLOCKS    nodes run on only {machines}, so a wrong clock may expire keys early or late; run them on three machines"
+        )?;
+    }
     status.jobs.iter().try_for_each(|job| write_job(output, job))?;
     if let Some(cap) = status.pace_bytes_per_s {
         writeln!(

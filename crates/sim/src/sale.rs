@@ -310,7 +310,7 @@ async fn upset_clocks(pool: &Rc<Pool>) -> Result<(), String> {
             0 => dice.pick(&[HOUR_MS, -HOUR_MS, 450, -450, 0]),
             _ => odd[0].process.stepped_ms.get(),
         };
-        // Two of the README's known issues: a new machine is alone for longer than its clock is off, and one that has
+        // Two of the limits in docs/guarantees.md: a new machine is alone for longer than its clock is off, and one that has
         // stood still with all its clocks is held up until they have reached the silent others' last readings.
         let is_near = fault == 1 || (TOLERANCE..HOLD * 2).contains(&ms(ahead_ms.unsigned_abs() as usize));
         if is_silent && (is_new && is_near && fault != 4 || is_behind && fault == 5) {

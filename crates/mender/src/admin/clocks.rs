@@ -1,20 +1,33 @@
 //! What `status` says of the nodes' clocks, from the readings that they leave on the boxes.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
-use fabric::{Host, Link};
+use fabric::{ClockId, Host, Link};
 use futures::future::join_all;
 use layout::ClockReading;
 use replica::{CLOCK_BOARDS, ClockConfig, read_clocks};
 
 use super::common::look_at;
 
-/// Why the time is in doubt, if some live node says that it is.
-pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<String> {
+/// The dead leave their readings behind. One that is this far from the present is taken for such.
+const READING_AGE_MS_MAX: u64 = 5000;
+
+pub struct Clocks {
+    /// Those on which nodes run.
+    pub machines: u32,
+    /// Why the time is in doubt, if some live node says that it is.
+    pub dispute: Option<String>,
+}
+
+pub async fn look(host: &(dyn Host + 'static), serving: &[&str]) -> Clocks {
+    let machines = RefCell::new(BTreeSet::new());
     let live_readings = async |link: &Link| {
         let before = read_clocks(link).await?;
+        let recent = before.iter().flatten().filter(|it| !it.is_reminder() && is_recent(host, it));
+        machines.borrow_mut().extend(recent.map(|reading| reading.id.machine));
         before.iter().flatten().find(|reading| reading.is_vague)?;
-        // The dead leave their readings behind.
+        // A doubt is told only if the reading shows its node to be alive.
         host.sleep(ClockConfig::default().beat * 2).await;
         let after = read_clocks(link).await?;
         let changed = after.into_iter().zip(before).filter(|(new, old)| new != old);
@@ -22,7 +35,17 @@ pub async fn dispute(host: &(dyn Host + 'static), serving: &[&str]) -> Option<St
     };
     let boards = serving.iter().take(CLOCK_BOARDS).map(|address| look_at(host, address, live_readings));
     let readings = join_all(boards).await.into_iter().flatten().flatten();
-    let readings: BTreeMap<_, ClockReading> = readings.map(|reading| (reading.id, reading)).collect();
+    let readings = readings.map(|reading| (reading.id, reading)).collect();
+    Clocks { machines: machines.take().len() as u32, dispute: dispute(&readings) }
+}
+
+#[expect(clippy::disallowed_methods, reason = "it decides only whether advice is shown")]
+fn is_recent(host: &dyn Host, reading: &ClockReading) -> bool {
+    let mut times_ms = reading.kept_ms.into_iter().chain([reading.unix_ms]);
+    times_ms.any(|time_ms| time_ms.abs_diff(host.unix_ms()) < READING_AGE_MS_MAX)
+}
+
+fn dispute(readings: &BTreeMap<ClockId, ClockReading>) -> Option<String> {
     let doubting = readings.values().filter(|reading| reading.is_vague).count();
     let walls = readings.values().map(|reading| reading.unix_ms);
     let apart_s = |one_ms: u64, other_ms: u64| (one_ms.abs_diff(other_ms) + 500) / 1000;

@@ -54,6 +54,8 @@ pub struct Status {
     pub buckets_to_split: u64,
     /// Why the time is in doubt, while it is.
     pub clock_dispute: Option<String>,
+    /// On how many machines nodes compare their clocks. It takes three to outvote a wrong one.
+    pub clock_machines: u32,
     /// Why a mender cannot use its catalog, while it cannot.
     pub catalog_failure: Option<String>,
     pub boxes: Vec<BoxStatus>,
@@ -159,10 +161,12 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
     let answering = boxes.iter().filter(|it| matches!(it.state, BoxState::Up | BoxState::Restarted));
     let answering = Vec::from_iter(answering.map(|it| &*it.address));
+    let clocks = super::clocks::look(&*host, &open).await;
     Ok(Status {
         catalog_failure: super::catalog::catalog_failure(&*host, &answering).await,
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
-        clock_dispute: super::clocks::dispute(&*host, &open).await,
+        clock_dispute: clocks.dispute,
+        clock_machines: clocks.machines,
         pace_bytes_per_s: map.mending.bytes_per_s,
         buckets: map.each_partition().map(|(id, _)| u64::from(map.buckets(id))).sum(),
         buckets_to_split: map.partitions.iter().map(to_split).sum(),

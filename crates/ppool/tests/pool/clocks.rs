@@ -184,3 +184,11 @@ fn a_full_pool_calls_an_expired_key_absent_once_it_has_deleted_it() {
     pool.revive("meta0");
     eventually("meta sweeps", || (0..tags).all(|tag| get(tag) == Reply::Nil));
 }
+
+#[test]
+fn status_warns_of_one_machine_and_calls_its_pool_healthy() {
+    let pool = Pool::start(&[]);
+    eventually("the nodes have left their readings", || pool.status()["clock_machines"] == 1);
+    pool.wait_until_healthy();
+    assert!(pool.run(&["status"]).contains("CLOCKS    nodes run on only one machine"));
+}

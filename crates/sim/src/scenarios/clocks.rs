@@ -449,7 +449,7 @@ fn the_only_machine_deletes_nothing_by_a_clock_that_is_fast_after_a_power_loss()
     });
 }
 
-/// docs/known-issues.md. The boxes look just as if the power had been off for an hour.
+/// A limit in docs/guarantees.md. The boxes look just as if the power had been off for an hour.
 #[test]
 #[should_panic(expected = "a lone clock has deleted a hold")]
 fn the_only_machine_deletes_nothing_after_a_power_loss_by_a_fast_clock_that_its_host_calls_synchronised() {
@@ -474,7 +474,7 @@ fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_unsynchroni
     lone_server_outlasts_its_clocks_lead(start_unsynchronised);
 }
 
-/// docs/known-issues.md. The boxes look just as if the pool had stood still for four seconds.
+/// A limit in docs/guarantees.md. The boxes look just as if the pool had stood still for four seconds.
 #[test]
 #[should_panic(expected = "a lone clock has deleted a hold")]
 fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_synchronised() {
@@ -550,7 +550,7 @@ fn holds_are_taken_throughout_a_step_and_none_ends_early() {
     }
 }
 
-/// docs/known-issues.md. No clock that any node can read has seen the time pass.
+/// A limit in docs/guarantees.md. No clock that any node can read has seen the time pass.
 #[test]
 #[should_panic(expected = "an expired key is served after a pause")]
 fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
@@ -565,7 +565,7 @@ fn a_key_expires_while_all_nodes_stand_still_with_all_their_clocks() {
     });
 }
 
-/// docs/known-issues.md. The boxes look just as if it had first been held up, and then paused while no other ran.
+/// A limit in docs/guarantees.md. The boxes look just as if it had first been held up, and then paused while no other ran.
 #[test]
 #[should_panic(expected = "an expired key is served after a pause")]
 fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readings() {
@@ -638,5 +638,21 @@ fn a_hold_that_is_queued_when_its_clock_steps_goes_by_the_majority() {
         futures::join!(futures::future::try_join_all((0..8).map(|n| keep_holding(format!("seat{n}")))), step)
             .0
             .map(drop)
+    });
+}
+
+#[test]
+fn status_counts_the_machines_on_which_nodes_still_run() {
+    play_on(on_one_machine, async |pool, _| {
+        let counts = async |wanted| {
+            let status = mender::admin::status(pool.operator(), &pool.addresses()).await;
+            let machines = status.map_err(|error| error.to_string())?.clock_machines;
+            require(machines == wanted, &format!("it counts {machines} machines for {wanted}"))
+        };
+        pool.eventually(ms(1000), async || counts(1).await).await?;
+        let others = [20, 40].map(|machine| start(pool, Role::Server, machine, 0));
+        pool.eventually(ms(1000), async || counts(3).await).await?;
+        pool.kill(&others[0]);
+        pool.eventually(ms(7000), async || counts(2).await).await
     });
 }
