@@ -135,7 +135,8 @@ fn the_first_word_of_another_format_is_reported_as_that() {
         (b"ppool\x03\xac\x00", 3),
         (b"ppool\x04\xc5\x00", 4),
         (b"ppool\x05\x1a\x00", 5),
-        (b"ppool\x07\xc8\x00", 7),
+        (b"ppool\x06\xb3\x00", 6),
+        (b"ppool\x08\x61\x00", 8),
     ];
     for (word, format) in words {
         assert_eq!(LabelError::of(u64::from_le_bytes(*word), false), LabelError::Format(format));
