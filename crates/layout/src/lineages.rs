@@ -1,41 +1,23 @@
 //! The lineages in a map. [`protocol::lineage`] has the rules.
 
-use std::collections::BTreeMap;
-
 use fabric::BootId;
-use protocol::{BoxId, Generation, Lineage, Membership, Replica};
+use protocol::{BoxId, Lineage, Replica};
 
 use crate::label::{Label, Nameplate};
 use crate::map::{FORGOTTEN_BOOT, Map, Partition};
 
 impl Map {
-    /// `None` if the map knows none, and so takes any disk.
-    fn lineage(&self, box_id: BoxId) -> Option<Lineage> {
-        if self.is_serving(box_id, BootId(self.member(box_id)?.boot)) {
-            return Some(Lineage::default());
-        }
-        // An earlier release's map records none. But a box is fenced only once it has been opened.
-        let was_opened = self.shows_of_boot(box_id, |membership, replica| {
-            let since = membership.status(replica).since();
-            since.is_some_and(|since| membership.fenced_at(Generation(since.0 + 1)).contains(replica))
-        });
-        self.lineages.known.get(&box_id).cloned().or_else(|| was_opened.then(Lineage::default))
-    }
-
-    /// Whether the map has a boot of the box, and one of its replicas is as `wanted`.
-    fn shows_of_boot(&self, box_id: BoxId, wanted: fn(&Membership, Replica) -> bool) -> bool {
-        self.member(box_id).is_some_and(|it| !it.has_forgotten_boot())
-            && self
-                .replicas_on(box_id)
-                .any(|(id, replica, _)| wanted(&self.partition(id).membership, replica))
+    /// A box that has had an active replica under its present boot needs no other.
+    fn lineage(&self, box_id: BoxId) -> Lineage {
+        let is_serving = self.member(box_id).is_some_and(|it| self.is_serving(box_id, BootId(it.boot)));
+        self.lineages.known.get(&box_id).filter(|_| !is_serving).cloned().unwrap_or_default()
     }
 
     /// From now on the box must be let in by a mender, as if it had restarted.
     pub fn retire_boot(&mut self, box_id: BoxId) {
-        if self.member(box_id).is_some_and(|it| !it.has_forgotten_boot()) && self.lineage(box_id).is_some() {
+        if self.member(box_id).is_some_and(|it| !it.has_forgotten_boot()) {
             self.let_in(box_id, BootId(FORGOTTEN_BOOT), None);
         }
-        self.member_mut(box_id).into_iter().for_each(|member| member.boot = FORGOTTEN_BOOT);
     }
 
     /// The same where the maps after this one are lost. A disk that those may have let in is taken too. Call it before the
@@ -48,7 +30,7 @@ impl Map {
 
     /// Lets a member in under `boot`. Its disk has `shown` what [`Label::last_opened`] says. None of its replicas may stay active.
     pub fn let_in(&mut self, box_id: BoxId, boot: BootId, shown: Option<u64>) {
-        let (mut lineage, version) = (self.lineage(box_id).unwrap_or_default(), self.version);
+        let (mut lineage, version) = (self.lineage(box_id), self.version);
         let member = self.member_mut(box_id).expect("it is a member");
         lineage.extend(std::mem::replace(&mut member.boot, boot.0), shown, version.0);
         self.lineages.known.insert(box_id, lineage);
@@ -59,12 +41,12 @@ impl Map {
     pub fn keep_lineages_after(&mut self, before: &Map) {
         let holding: protocol::BoxSet = self.partitions.iter().flat_map(|it| it.active_boxes()).collect();
         let lineage = |box_id| match before.member(box_id) {
-            Some(_) => self.lineages.known.get(&box_id).cloned().or_else(|| before.lineage(box_id)),
-            None => Some(Lineage::default()),
+            Some(_) => self.lineages.known.get(&box_id).cloned().unwrap_or_else(|| before.lineage(box_id)),
+            None => Lineage::default(),
         };
         let idle =
             self.members_that(|box_id, member| !holding.contains(box_id) || member.has_forgotten_boot());
-        self.lineages.known = BTreeMap::from_iter(idle.iter().filter_map(|it| Some((it, lineage(it)?))));
+        self.lineages.known = idle.iter().map(|it| (it, lineage(it))).collect();
         let awaited = self.members_that(|_, member| member.has_forgotten_boot());
         self.lineages.lost_from.retain(|&box_id, _| awaited.contains(box_id));
     }
@@ -78,27 +60,20 @@ impl Label {
             // Only the maps that descend from that recovery have this one in their lineage.
             return Some(member.boot);
         }
-        let Some(lineage) = self.map.lineage(self.box_id) else {
-            // An earlier release's label tells only if its boot is no mere proposal. A map that lets boxes in leaves one
-            // replica fenced in each of their partitions, so a second fence shows a later map.
-            let is_later = |it: &Membership, _| it.fenced_at(it.generation()).len() > 1;
-            return self.map.shows_of_boot(self.box_id, is_later).then_some(member.boot);
-        };
-        lineage.last_opened(member.boot, nameplate.map(|it| it.map.0))
+        self.map.lineage(self.box_id).last_opened(member.boot, nameplate.map(|it| it.map.0))
     }
 
     /// Whether that disk is older than `map` allows, or is from a future that a restore has given up.
     pub fn is_disowned_by(&self, map: &Map, nameplate: Option<&Nameplate>) -> bool {
-        let Some((lineage, member)) = map.lineage(self.box_id).zip(map.member(self.box_id)) else {
-            return false;
-        };
+        let Some(member) = map.member(self.box_id) else { return false };
+        let lineage = map.lineage(self.box_id);
         let may_follow = |floor| self.map.highest_floor().may_follow(floor);
         let may_be_of_lost_map = map.lineages.lost_from.get(&self.box_id).copied().is_some_and(may_follow);
         let is_unknown = match (self.map.member(self.box_id), self.last_opened(nameplate)) {
             // It had left the pool, or had yet to join it.
             (None, _) => map.replicas_on(self.box_id).next().is_some(),
             (_, Some(boot)) => lineage.disowns(member.boot, boot),
-            // An earlier release may only have proposed this boot.
+            // Without a nameplate, this boot may be a mere proposal.
             (Some(labelled), None) => {
                 lineage.disowns(member.boot, labelled.boot) && !may_follow(map.highest_floor())
             }

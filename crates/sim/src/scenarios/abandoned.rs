@@ -123,25 +123,15 @@ fn a_disk_from_before_a_restore_undoes_no_later_write() {
 
 #[test]
 fn a_disk_that_was_catching_up_before_a_restore_undoes_no_later_write() {
-    bring_back_a_disk_that_was_catching_up(true, |_| {});
+    bring_back_a_disk_that_was_catching_up(true);
 }
 
 #[test]
 fn a_disk_that_was_not_yet_fenced_before_a_restore_undoes_no_later_write() {
-    bring_back_a_disk_that_was_catching_up(false, |_| {});
+    bring_back_a_disk_that_was_catching_up(false);
 }
 
-#[test]
-fn a_disk_that_an_earlier_release_left_catching_up_undoes_no_write_after_a_restore() {
-    bring_back_a_disk_that_was_catching_up(true, |map| map.lineages = Default::default());
-}
-
-#[test]
-fn a_disk_that_an_earlier_release_had_only_just_let_in_undoes_no_write_after_a_restore() {
-    bring_back_a_disk_that_was_catching_up(false, |map| map.lineages = Default::default());
-}
-
-fn bring_back_a_disk_that_was_catching_up(was_fenced: bool, relabel: fn(&mut Map)) {
+fn bring_back_a_disk_that_was_catching_up(was_fenced: bool) {
     play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {
         let (images, model) = (outlive_a_copy(pool, &server).await?, &pool.network.boxes[2]);
         restart(pool, [model]);
@@ -160,16 +150,8 @@ fn bring_back_a_disk_that_was_catching_up(was_fenced: bool, relabel: fn(&mut Map
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
         })
         .await?;
-        let mut abandoned =
+        let abandoned =
             if was_fenced { image_of(model) } else { before_the_fence.take().ok_or("no image")? };
-        for address in layout::Label::place(pool.recipe.region_bytes).addresses {
-            let bytes = &mut abandoned[address as usize..];
-            let label: Option<layout::Label> = layout::unseal(bytes);
-            let Some(mut label) = label else { continue };
-            relabel(&mut label.map);
-            let sealed = layout::seal(&label);
-            bytes[..sealed.len()].copy_from_slice(&sealed);
-        }
         restore(pool, &images).await;
         write_all(pool, &server, "restored").await?;
         pool.world.sleep(ms(500)).await;
