@@ -43,6 +43,8 @@ The plan was to delete lineages, `disowned.rs`, the rules on floors and outrun n
 all boxes on an earlier copy, with the catalog lost or as old, are byte for byte a power loss. The mender would have to refuse every pool whose catalog is empty, which would make the catalog data that needs a backup. And a copy of running boxes
 may be restored before the catalog has seen another map. So such a restore still serves, and everything that made it as safe as it is stays, with its scripts in `scenarios/abandoned.rs`.
 
+Only the lineages that were inferred for maps of earlier releases are gone, since format 7 has no such maps.
+
 Lineages have a second job too. They keep out the disks that `recover-map` has given up. Pleas are needed by a node that outlives two restores from one copy, whose first maps have the same version.
 
 A mender whose catalog is ahead of the boxes refuses, as it did. It now names the command, and no longer says to delete the catalog.

@@ -348,7 +348,8 @@ fn two_lost_boxes_that_were_only_cut_off_acknowledge_no_write() {
 #[test]
 fn a_box_that_was_added_after_the_copy_can_be_added_again_on_the_disk_that_it_had() {
     let adjust = |recipe: &mut Recipe| {
-        recipe.spares = 1;
+        // A new server that asks the spare first waits a part of its timeout.
+        (recipe.spares, recipe.client.timeout) = (1, ms(5000));
         four_partitions(recipe);
     };
     play_unaudited(4, adjust, async |pool, Caller { server, .. }| {
@@ -388,5 +389,59 @@ fn a_cursor_from_a_doubling_that_a_restore_has_undone_is_told_to_begin_again() {
         pool.eventually(ms(10_000), async || said(server.put("seat", "sold").await)).await?;
         let page = server.scan(cursor, 1).await;
         require(matches!(page, Err(client::Error::Invalid(_))), &format!("the scan goes on as {page:?}"))
+    });
+}
+
+#[test]
+fn a_copy_from_amid_a_move_is_restored_without_any_one_box() {
+    play_unaudited(6, five_boxes, async |pool, Caller { server, .. }| {
+        write_all(pool, &server, "copied").await?;
+        let (boxes, images) = (&pool.network.boxes, Rc::new(Cell::new(None)));
+        let kept = images.clone();
+        let copied = upon(pool, move |pool, access, place| {
+            let moves = || {
+                pool.map().is_some_and(|map| map.partitions.iter().any(|it| it.membership.moving().is_some()))
+            };
+            (swaps_head(access, place) && moves()).then(|| kept.set(Some(copy(pool)))).is_some()
+        });
+        let bucket = pool.map().ok_or("no map")?.locate(b"seat 0").0;
+        drain(pool, &box_of(pool, bucket, Replica::A)).await?;
+        copied.await?;
+        write_all(pool, &server, "given up").await?;
+        let lost = &boxes[pool.world.dice.below(5)];
+        restore(pool, &images.take().ok_or("no copy")?, &[lost]).await?;
+        pool.start(Role::Mender);
+        all_are(pool, &server, "copied").await?;
+        lost.boot(&pool.world);
+        stays(pool, &server, "copied").await?;
+        all_are(pool, &server, "copied").await
+    });
+}
+
+/// As the refusal advises. The three boxes then return on their abandoned disks, and are a majority of the former voters.
+#[test]
+fn a_copy_of_too_few_voters_is_restored_once_its_map_is_recovered() {
+    play_unaudited(4, five_boxes, async |pool, Caller { server, .. }| {
+        let images = outlive_a_copy(pool, &server).await?;
+        let bucket = pool.map().ok_or("no map")?.locate(b"seat 0").0;
+        let kept = [Replica::A, Replica::B].map(|it| box_of(pool, bucket, it));
+        let mut lost = pool.network.boxes.clone();
+        lost.retain(|model| !kept.iter().any(|it| Rc::ptr_eq(it, model)));
+        let named = Vec::from_iter(&lost);
+        kill_all(pool, Role::Mender);
+        put_all_back(pool, &images, &named);
+        is_refused(pool, &named, "recover-map").await?;
+        recover_without(pool, &lost).await?;
+        stamp(pool, &named).await?;
+        lost.iter().for_each(|model| model.boot(&pool.world));
+        pool.start(Role::Mender);
+        let seat = pool
+            .eventually(ms(10_000), async || said(server.with_timeout(ms(1000)).get("seat 0").await))
+            .await?;
+        require(
+            seat.is_some_and(|it| it.value == "copied"),
+            "a key of the two boxes is not as it was copied",
+        )?;
+        stays(pool, &server, "copied").await
     });
 }
