@@ -2,7 +2,6 @@
 
 mod collections;
 mod file;
-mod lookahead;
 mod partial;
 mod redis_snapshot;
 mod source;

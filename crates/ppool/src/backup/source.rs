@@ -15,8 +15,6 @@ pub struct Source {
     pub is_from_redis: bool,
     /// Some collection has several [pieces](super::collections).
     pub has_large_collections: bool,
-    /// What follows is no part of it.
-    bytes_max: u64,
     /// The tags whose keys are left out, all of them.
     pub crowded_tags: BTreeSet<Vec<u8>>,
 }
@@ -25,17 +23,15 @@ impl Source {
     pub fn open(path: &Path) -> Result<Source> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let mut start = Vec::new();
-        let read = (&file).take(redis_snapshot::MAGIC.len() as u64).read_to_end(&mut start);
+        let read = (&file).take(8).read_to_end(&mut start);
         read.and_then(|_| (&file).rewind()).with_context(|| format!("cannot read {}", path.display()))?;
-        let is_from_redis = start == redis_snapshot::MAGIC;
-        let bytes_max = if is_from_redis { redis_snapshot::verify(&file)? } else { u64::MAX };
-        Ok(Source {
-            file,
-            is_from_redis,
-            has_large_collections: false,
-            bytes_max,
-            crowded_tags: BTreeSet::new(),
-        })
+        let is_from_redis = rdb::is_snapshot(&start);
+        if is_from_redis && !rdb::verify(BufReader::new(&file))? {
+            tracing::warn!(
+                "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
+            );
+        }
+        Ok(Source { file, is_from_redis, has_large_collections: false, crowded_tags: BTreeSet::new() })
     }
 
     /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.
@@ -46,7 +42,7 @@ impl Source {
     /// The same pass, which tells `leave` of all other keys.
     pub fn sift<'a>(&'a self, leave: Leave<'a>) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
         (&self.file).rewind()?;
-        let input = BufReader::new(&self.file).take(self.bytes_max);
+        let input = BufReader::new(&self.file);
         let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
             true => Box::new(redis_snapshot::entries(input, leave)?),
             false => Box::new(file::entries(input)?),
