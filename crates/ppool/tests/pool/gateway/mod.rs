@@ -4,7 +4,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod deadlines;
-mod differential;
+pub mod differential;
 mod endings;
 mod epochs;
 mod guesses;
