@@ -2,6 +2,7 @@
 //!
 //! Checksums and the other two replicas would hide most of these slips from the history.
 
+mod activations;
 mod boards;
 mod generations;
 mod hearing;
@@ -21,6 +22,8 @@ use std::rc::Rc;
 use fabric::wire::Verb;
 use layout::{Bucket, Map, PartitionId, Plan, Segment, Version};
 
+pub use self::activations::ActivationAudit;
+use self::activations::Answers;
 use self::boards::Boards;
 pub use self::generations::GenerationAudit;
 use self::hearing::Hearing;
@@ -72,6 +75,7 @@ pub struct Auditor {
     newest: RefCell<Option<Rc<Map>>>,
     chances: Chances,
     boards: Boards,
+    answers: Answers,
     pub vetoes: Vetoes,
     pub hearing: Hearing,
     pub disks: Disks,
@@ -109,6 +113,7 @@ impl Auditor {
             newest: RefCell::default(),
             chances: Chances::default(),
             boards: Boards::default(),
+            answers: Answers::default(),
             vetoes: Vetoes::default(),
             hearing: Hearing::default(),
             disks: Disks::default(),
@@ -279,12 +284,15 @@ impl Auditor {
     }
 
     /// Once a child has been born, its parent goes on with other keys. So it vouches only for earlier versions.
-    fn is_key_durable_at(&self, key: &[u8], seq: u64) -> Result<(), String> {
-        let homes = self.homes(key);
+    fn homes_since(&self, key: &[u8], seq: u64) -> Vec<Bucket> {
+        let mut homes = self.homes(key);
         let is_born_by_then =
             |child: &Bucket| self.birth_seqs.borrow().get(child).is_some_and(|&birth| birth <= seq);
-        let made_in = homes.iter().rposition(is_born_by_then).unwrap_or(0);
-        let verdicts = homes[made_in..].iter().map(|&bucket| self.is_durable(bucket, seq));
+        homes.split_off(homes.iter().rposition(is_born_by_then).unwrap_or(0))
+    }
+
+    fn is_key_durable_at(&self, key: &[u8], seq: u64) -> Result<(), String> {
+        let verdicts = self.homes_since(key, seq).into_iter().map(|bucket| self.is_durable(bucket, seq));
         verdicts.reduce(Result::or).expect("a key has a home")
     }
 
@@ -364,7 +372,6 @@ impl Observer for Auditor {
         let by_server = sender.name.starts_with("server");
         let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
-        self.boards.note(access, place, self.world.now());
         if place == Place::WorkBoard && self.vetoes.note(access, anatomy) {
             self.newest
                 .replace(self.newest_map().map(|map| Rc::new(self.vetoes.applied_to(Map::clone(&map)))));

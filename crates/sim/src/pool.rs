@@ -12,7 +12,7 @@ use mender::Mender;
 use meta::Meta;
 
 use crate::anatomy::Anatomy;
-use crate::audit::Auditor;
+use crate::audit::{ActivationAudit, Auditor};
 use crate::catalog::SharedCatalog;
 use crate::exports::keep_exporting;
 pub use crate::kinds::Role;
@@ -81,6 +81,7 @@ impl Pool {
         }
         let auditor =
             Rc::new(Auditor::new(world.clone(), plan, network.boxes.clone(), network.witnesses.clone()));
+        network.add_observer(Rc::new(ActivationAudit::new(auditor.clone())));
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
             workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),
@@ -123,7 +124,9 @@ impl Pool {
 
     pub fn rack_of(&self, address: &str) -> String {
         let index = self.network.boxes.iter().position(|model| model.address == address);
-        let rack = index.and_then(|index| index.checked_rem(self.recipe.racks));
+        let is_extra = |index| self.recipe.has_larger_first_rack && index + 1 == self.recipe.boxes;
+        let rack =
+            index.and_then(|index| if is_extra(index) { 0 } else { index }.checked_rem(self.recipe.racks));
         rack.map_or(String::new(), |rack| format!("rack{rack}"))
     }
 

@@ -71,6 +71,8 @@ pub struct Recipe {
     pub mishandles_sectors: bool,
     /// The boxes are dealt out to so many racks. With 0 they name none.
     pub racks: usize,
+    /// The last of the first boxes is in the first rack, so that six in three racks make 3 + 2 + 1.
+    pub has_larger_first_rack: bool,
     pub age: Option<Age>,
     /// One node of this role at a time has a wall clock that is so many milliseconds off.
     pub wrong_clock: Option<(Role, i64)>,
@@ -246,6 +248,7 @@ impl Recipe {
             harms_several_boxes: false,
             mishandles_sectors: false,
             racks: 0,
+            has_larger_first_rack: false,
             age: None,
             wrong_clock: None,
             clock_wanders: false,
@@ -315,7 +318,18 @@ impl Recipe {
             recipe.add_transactions(dice);
         }
         recipe.has_witness_boxes = recipe.boxes > 3 || !dice.one_in(4);
+        if recipe.boxes > 3 && recipe.geometry.arrays >= recipe.geometry.partitions && dice.one_in(3) {
+            recipe.make_racks_uneven(dice);
+        }
         recipe
+    }
+
+    /// One of three racks has a single box, which then has a replica of every partition.
+    fn make_racks_uneven(&mut self, dice: &Dice) {
+        self.racks = 3;
+        self.has_larger_first_rack = self.boxes == 6 || dice.one_in(4);
+        self.has_witness_boxes = dice.one_in(3);
+        self.more_witness_boxes = usize::from(self.has_witness_boxes && self.boxes == 6);
     }
 
     pub fn put_behind_cards(&mut self, dice: &Dice) {

@@ -349,12 +349,16 @@ impl Workload {
             if let Some(version) = version {
                 self.auditor.require_durable(&self.name(key), version);
                 self.auditor.require_secured(&self.name(key), version);
+                self.auditor.note_answer(&self.name(key), version);
                 self.versions[key as usize].set(version);
             }
         };
         let Outcome::Done(reply) = outcome else { return };
         match (request, reply) {
             (&Request::Get { key }, Reply::Got(Some(item))) => saw(key, item.version),
+            (&Request::Put { key, value: value @ Value::Token(_), .. }, _) => {
+                self.auditor.note_put(&self.name(key), |bytes| values::decode(key, bytes) == value)
+            }
             (&Request::PutIf { key, .. }, &Reply::AppliedAt(version)) => saw(key, Some(version)),
             (Request::Update { changes }, Reply::Read(items)) => changes
                 .iter()

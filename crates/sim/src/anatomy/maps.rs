@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fabric::BootId;
 use layout::{Array, BoxId, Label, Map, Owner, Partition, PartitionId};
-use protocol::{Generation, Replica, Status};
+use protocol::{BoxSet, Generation, Replica, Status};
 
 /// One replica that a map has not given up.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +21,8 @@ pub struct ReplicaFacts<'a> {
     pub boot: BootId,
     /// It has caught up.
     pub is_active: bool,
+    /// Its disk counts on an operator's word.
+    pub is_trusted: bool,
     /// The generation in which it was let in, unless it has caught up.
     pub catching_up_since: Option<Generation>,
     /// No step of a generation below this can reach it.
@@ -45,6 +47,8 @@ pub trait MapFacts {
     fn draining(&self) -> Option<&str>;
     /// The addresses of its voters and of the former ones. Most of each must hold this map before it is shown.
     fn voter_lists(&self) -> [Vec<&str>; 2];
+    /// Whether `boxes` have more than half of the seats in each list of a member's witnesses.
+    fn has_most_seats(&self, member: BoxId, boxes: BoxSet) -> bool;
     /// What is wrong with this map by itself.
     fn flaw(&self, may_keep_one: bool) -> Option<&'static str>;
     /// What is wrong with this map as one that comes after `before`.
@@ -67,6 +71,7 @@ impl MapFacts for Map {
                 address: &member.address,
                 array: site.array,
                 owner: site.owner(id),
+                is_trusted: matches!(membership.status(replica), Status::Trusted { .. }),
                 boot: BootId(member.boot),
                 is_active: partition.membership.status(replica) == Status::Active,
                 catching_up_since: membership.status(replica).since(),
@@ -102,6 +107,12 @@ impl MapFacts for Map {
             .map(|list| list.iter().filter_map(|it| Some(&*self.member(it)?.address)).collect())
     }
 
+    fn has_most_seats(&self, member: BoxId, boxes: BoxSet) -> bool {
+        let has_most = |list: BoxSet| (list & boxes).len() * 2 > list.len();
+        self.member(member)
+            .is_some_and(|it| has_most(it.witnesses.current()) && has_most(it.witnesses.former()))
+    }
+
     fn flaw(&self, may_keep_one: bool) -> Option<&'static str> {
         for partition in &self.partitions {
             let level_of = |site: layout::Site| self.member(site.box_id).map(|member| member.level);
@@ -113,7 +124,7 @@ impl MapFacts for Map {
                 return Some("has a replica on a box that lacks slots for it");
             }
         }
-        let is_sound = |(list, addresses): (protocol::BoxSet, Vec<&str>)| {
+        let is_sound = |(list, addresses): (BoxSet, Vec<&str>)| {
             list.len() == addresses.len() && list.len() >= 3 && list.len() % 2 == 1
         };
         if !self.voters.lists().into_iter().zip(self.voter_lists()).all(is_sound) {

@@ -108,6 +108,17 @@ impl Anatomy<'_> {
             && header.is_some_and(|header| header.state.entries.iter().all(opens))
     }
 
+    /// The version of `key`, if this box has a value of it that is as `wanted`, and in one part.
+    pub fn version_of_value(self, bucket: Bucket, key: &[u8], wanted: impl Fn(&[u8]) -> bool) -> Option<u64> {
+        let geometry = &self.plan.geometry;
+        let is_wanted = |entry: &layout::Entry| {
+            let blob = || entry.open(geometry, self.blob(entry).bytes.into(), None);
+            entry.fingerprint == geometry.fingerprint(key) && blob().is_some_and(|it| wanted(&it.value))
+        };
+        let headers = self.slots_of(bucket).filter_map(|slot| self.header(bucket, self.model.word(slot)));
+        headers.flat_map(|header| header.state.entries).find(is_wanted).map(|entry| entry.version.0)
+    }
+
     /// Whether `head` names the state with this `seq`, or a later one.
     pub fn has_reached(self, bucket: Bucket, slot: u64, head: u64, seq: u64) -> bool {
         let header = self.readable_head(bucket, slot, head).and_then(|head| self.header(bucket, head));

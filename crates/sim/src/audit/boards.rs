@@ -25,10 +25,8 @@ pub struct Boards {
 }
 
 impl Boards {
+    /// Takes in a verb of a mender.
     pub fn note(&self, &Access { sender, target, verb, .. }: &Access, place: Place, now: Time) {
-        if !sender.name.starts_with("mender") {
-            return;
-        }
         let mut reaches = self.reaches.borrow_mut();
         let reach = reaches.entry(sender.name.clone()).or_default();
         reach.insert(target.address.clone(), now);

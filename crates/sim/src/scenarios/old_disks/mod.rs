@@ -13,6 +13,7 @@ mod story;
 mod survivors;
 mod trusted;
 mod unanswered;
+mod uneven_racks;
 mod witnesses;
 
 use self::story::Event::*;
