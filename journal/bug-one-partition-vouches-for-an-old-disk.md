@@ -18,4 +18,6 @@ Among four, the old disk caught up in a partition that did not need the dead box
 
 **The seed itself was a false alarm.** Its box had passed by both notes under that boot, and a later mender believed it in other partitions. The audit now judges a disk once for each boot, at its first active replica, and no longer once for each partition.
 
+**Since then** [four seats](four-seats.md) have replaced the fix and its cost. The change of the audit was a mistake, for it let one replica vouch for the disk too. [Another](audit-of-activations.md) has replaced it.
+
 **Test.** `an_old_disk_that_has_caught_up_in_one_partition_is_not_believed_in_another`, which loses the write without the fix.

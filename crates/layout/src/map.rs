@@ -91,6 +91,8 @@ pub struct Member {
     pub region_bytes: u64,
     /// The boot that was let in. Under any other, the box counts for nothing.
     pub boot: u64,
+    /// The last boot under which its disk [was cleared](protocol::witness::is_cleared).
+    pub cleared: u64,
     pub draining: bool,
     /// It has slots for the index at this level. No partition on it is at a higher one.
     pub level: u8,
@@ -115,6 +117,7 @@ impl Member {
             rack: rack.into(),
             region_bytes: greeting.region_bytes,
             boot: greeting.boot.0,
+            cleared: greeting.boot.0,
             draining: false,
             level: 0,
             witnesses: Witnesses::default(),
@@ -126,6 +129,11 @@ impl Member {
 
     pub fn admits(&self, boot: BootId) -> bool {
         self.boot == boot.0
+    }
+
+    /// See [`protocol::witness::Check::begin`].
+    pub fn is_cleared(&self, boot: BootId) -> bool {
+        self.admits(boot) && self.cleared == boot.0
     }
 
     /// Gives it a new series, in which the mender takes its disk as it is.
@@ -404,6 +412,18 @@ impl Map {
             let membership = &self.partition(id).membership;
             replica != Replica::Incoming && membership.members().minus(membership.active()).contains(replica)
         })
+    }
+
+    /// Records which disks have been cleared. Those that have `passed` did so under the boots that this map names.
+    pub fn clear_disks(&mut self, passed: BoxSet) {
+        let cleared = self.members_that(|box_id, member| {
+            let placed = self.replicas_on(box_id).filter(|it| it.1 != Replica::Incoming);
+            let statuses = placed.map(|(id, replica, _)| self.partition(id).membership.status(replica));
+            member.cleared != member.boot && protocol::witness::is_cleared(passed.contains(box_id), statuses)
+        });
+        for box_id in cleared.iter() {
+            self.member_mut(box_id).into_iter().for_each(|member| member.cleared = member.boot);
+        }
     }
 
     pub fn to_ballot(&self) -> Ballot {

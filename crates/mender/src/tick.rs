@@ -82,7 +82,7 @@ async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session, revisions: 
     let Some(filled) = turned.await? else { return start_over(leader, &map, box_id, session).await };
     let next = if wanted != witnesses {
         // With a witness that has just fallen silent the list would need more answers, and have no more to give them.
-        let unfilled = (wanted.current() & present).minus(witnesses.current() | filled);
+        let unfilled = (wanted.current().boxes() & present).minus(witnesses.current().boxes() | filled);
         (wanted.can_note(filled) && (wanted.is_new() || unfilled.is_empty())).then_some(wanted)?
     } else if !witnesses.is_settled() {
         (session.shown().version >= map.version && witnesses.can_note(filled)).then_some(())?;
@@ -143,14 +143,14 @@ fn wanted(leader: &Leader, map: &Map, box_id: BoxId, witnesses: Witnesses) -> Wi
         |it: BoxId| leader.council.session(it).is_some_and(|it| it.standing.get() == Standing::Arrived);
     if witnesses.is_new() && !witnesses.can_note(keepers) && !witnesses.all().iter().any(is_coming) {
         let in_reach = lists::begin_among(map, box_id, keepers);
-        return if in_reach.is_empty() { witnesses } else { Witnesses::anew(in_reach) };
+        return if in_reach.boxes().is_empty() { witnesses } else { Witnesses::anew(in_reach) };
     }
     let list = lists::revise(map, box_id, keepers, |it| presence(leader, map, it) == Presence::Gone);
-    if !witnesses.is_settled() || list == witnesses.current() || list.is_empty() {
+    if !witnesses.is_settled() || list == witnesses.current() || list.boxes().is_empty() {
         return witnesses;
     }
     // A list that changes anyway need not wait for boxes that are out.
-    let can_begin = Witnesses::of(list).can_note(keepers);
+    let can_begin = list.can_note(keepers);
     witnesses.join(if can_begin { list } else { lists::revise(map, box_id, keepers, |_| true) })
 }
 

@@ -82,4 +82,4 @@ pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, OwnDisk, 
 pub use replica::{PerReplica, Replica, ReplicaSet};
 pub use term::{Ballot, Term};
 pub use voters::{BOXES_MAX, BoxId, BoxSet, Census, Voters};
-pub use witness::{Notch, Verdict, Witnesses};
+pub use witness::{List, Notch, Verdict, Witnesses};

@@ -20,11 +20,14 @@
 //!    **series** for the box, in which all earlier notches and notes count as damaged. No page is turned until its list is
 //!    settled. Until then that list may be dropped with its notes, and an image that was pages ahead would pass by the next.
 //! 8. **A list changes** through a joint map: see [`Witnesses::join`].
+//! 9. **Seats.** A note needs half of a [`List`]'s seats, and a check more than half, so the two always meet. Only a disk that
+//!    [has been cleared](is_cleared) under its present boot passes by half.
 //!
 //! Every access to a notch or a note is flushed, and a note is never lowered.
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::Status;
 use crate::voters::{BoxId, BoxSet};
 
 /// A rollback counter. The default is the first of a series.
@@ -50,31 +53,77 @@ impl Notch {
     }
 }
 
-/// The witnesses of one box.
+/// Some witnesses, and their seats.
 ///
-/// A list of three or five is used by majorities. A list of two is for a pool that has no more to offer. One note is
-/// then enough for an answer, so a box that has restarted needs both to pass.
+/// Three or five seats are used by majorities. Four or two are for a box whose witnesses are in only two racks. Each rack has
+/// half of them, so that either can take a note alone. A box that has restarted then needs a seat of both to pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct List {
+    boxes: BoxSet,
+    doubled: Option<BoxId>,
+}
+
+impl From<BoxSet> for List {
+    fn from(boxes: BoxSet) -> List {
+        List { boxes, doubled: None }
+    }
+}
+
+impl List {
+    /// Gives one of the witnesses a second seat.
+    pub fn doubling(self, witness: BoxId) -> List {
+        assert!(self.boxes.contains(witness));
+        List { doubled: Some(witness), ..self }
+    }
+
+    /// The witnesses.
+    pub fn boxes(self) -> BoxSet {
+        self.boxes
+    }
+
+    /// How many seats there are.
+    pub fn seats(self) -> usize {
+        self.seats_of(self.boxes)
+    }
+
+    /// How many of them `boxes` have.
+    pub fn seats_of(self, boxes: BoxSet) -> usize {
+        (self.boxes & boxes).len() + usize::from(self.doubled.is_some_and(|it| boxes.contains(it)))
+    }
+
+    /// Whether a notch is noted once `boxes` have it.
+    pub fn can_note(self, boxes: BoxSet) -> bool {
+        self.seats_of(boxes) * 2 >= self.seats()
+    }
+
+    /// Whether `boxes` have one of every set that [can note](List::can_note).
+    pub fn can_expose(self, boxes: BoxSet) -> bool {
+        self.seats_of(boxes) * 2 > self.seats()
+    }
+}
+
+/// The witnesses of one box.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Witnesses {
-    current: BoxSet,
+    current: List,
     /// The same, unless the map is joint. Empty in a new series.
-    former: BoxSet,
+    former: List,
 }
 
 impl Witnesses {
     /// A list that has its notes.
-    pub fn of(list: BoxSet) -> Witnesses {
+    pub fn of(list: List) -> Witnesses {
         Witnesses { current: list, former: list }
     }
 
     /// The list of a new series, which has no notes yet. The mender takes the disk as it is, and gives it a notch. No
     /// server counts it as one of two until the list is [settled](Witnesses::settle).
-    pub fn anew(list: BoxSet) -> Witnesses {
-        Witnesses { current: list, former: BoxSet::EMPTY }
+    pub fn anew(list: List) -> Witnesses {
+        Witnesses { current: list, former: List::default() }
     }
 
     /// Begins the change to another list, whose notes must have been filled. Both lists then count.
-    pub fn join(self, list: BoxSet) -> Witnesses {
+    pub fn join(self, list: List) -> Witnesses {
         assert!(self.is_settled(), "one change at a time");
         Witnesses { current: list, former: self.current }
     }
@@ -93,27 +142,27 @@ impl Witnesses {
 
     /// See [`Witnesses::anew`].
     pub fn is_new(self) -> bool {
-        self.former.is_empty()
+        self.former.boxes.is_empty()
     }
 
     /// The list that stays.
-    pub fn current(self) -> BoxSet {
+    pub fn current(self) -> List {
         self.current
     }
 
     /// The list that goes. It is the same as the one that stays, unless a change is under way.
-    pub fn former(self) -> BoxSet {
+    pub fn former(self) -> List {
         self.former
     }
 
     /// Those of both lists.
     pub fn all(self) -> BoxSet {
-        self.current | self.former
+        self.current.boxes | self.former.boxes
     }
 
     /// Whether a notch is noted once `boxes` have it.
     pub fn can_note(self, boxes: BoxSet) -> bool {
-        [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 >= list.len())
+        self.current.can_note(boxes) && self.former.can_note(boxes)
     }
 
     /// Whether a server can [secure](Securing) anything on a box that has passed, with these witnesses in reach.
@@ -121,24 +170,23 @@ impl Witnesses {
         !self.is_new() && self.can_note(in_reach)
     }
 
-    /// Whether an active replica lets their box [pass](Check::begin) by fewer notes than could expose it, as in a list of two.
-    /// Until it has passed, such a box must get all of its replicas back at once, or one that has caught up would vouch for
-    /// those that have not.
-    pub fn favour_serving(self) -> bool {
-        !self.is_new() && [self.current, self.former].into_iter().any(|list| list.len().is_multiple_of(2))
-    }
-
-    /// Whether `boxes` have one of every set that [can note](Witnesses::can_note).
     fn can_expose(self, boxes: BoxSet) -> bool {
-        [self.current, self.former].into_iter().all(|list| (list & boxes).len() * 2 > list.len())
+        self.current.can_expose(boxes) && self.former.can_expose(boxes)
     }
+}
+
+/// Whether a disk lacks nothing that was answered before its box last started. It `has_passed` a check under this boot, or all
+/// of its `replicas` have caught up, but for incoming ones. One that has caught up says nothing of the others.
+pub fn is_cleared(has_passed: bool, replicas: impl IntoIterator<Item = Status>) -> bool {
+    let mut replicas = replicas.into_iter().peekable();
+    has_passed || (replicas.peek().is_some() && replicas.all(|status| status == Status::Active))
 }
 
 /// Rule 1, for a connection that has been made before any note is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Check {
     witnesses: Witnesses,
-    is_serving: bool,
+    is_cleared: bool,
     answered: BoxSet,
     highest: Notch,
 }
@@ -164,10 +212,10 @@ impl Verdict {
 }
 
 impl Check {
-    /// `is_serving` says that the box has an active replica under its present boot. With a list of two it then passes by
-    /// the witnesses in reach, or the loss of any box would stop the pool.
-    pub fn begin(witnesses: Witnesses, is_serving: bool) -> Check {
-        Check { witnesses, is_serving, answered: BoxSet::EMPTY, highest: Notch::default() }
+    /// A disk that [`is_cleared`] under its present boot passes by half of the seats. Otherwise the loss of one rack would stop
+    /// a box that has an even number.
+    pub fn begin(witnesses: Witnesses, is_cleared: bool) -> Check {
+        Check { witnesses, is_cleared, answered: BoxSet::EMPTY, highest: Notch::default() }
     }
 
     /// Takes in a witness's note. A missing or damaged one is no answer.
@@ -186,7 +234,7 @@ impl Check {
     /// Whether enough notes have been heard for a pass.
     pub fn is_enough(&self) -> bool {
         self.is_complete()
-            || (self.is_serving && !self.witnesses.is_new() && self.witnesses.can_note(self.answered))
+            || (self.is_cleared && !self.witnesses.is_new() && self.witnesses.can_note(self.answered))
     }
 
     /// Whether the `notch` of a box that nobody uses is higher than these notes allow. Then a witness has gone back without it.

@@ -47,7 +47,7 @@ pub async fn check(
     patience: Patience,
 ) -> Result<Reading, Broken> {
     let (series, member) = map.series(box_id).zip(map.member(box_id)).expect("it is a member");
-    let mut check = Check::begin(member.witnesses, map.is_serving(box_id, link.greeting().boot));
+    let mut check = Check::begin(member.witnesses, member.is_cleared(link.greeting().boot));
     let read = async |&(witness, link): &Witness<'_>| {
         (witness, link.read(series.note_address(), 8, Flush::Yes).word().await)
     };

@@ -530,11 +530,6 @@ impl Recipe {
         needed + self.more_witness_boxes
     }
 
-    /// Three boxes, which have only each other for witnesses.
-    pub fn is_bare(&self) -> bool {
-        self.boxes == 3 && !self.has_witness_boxes
-    }
-
     pub fn demands(&self, demand: Demand) -> bool {
         !self.waived.contains(&demand)
     }

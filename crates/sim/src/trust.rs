@@ -1,12 +1,13 @@
 //! The operator who runs `trust-disk`.
 //!
-//! Only a box that has two witnesses may wait for that, and only while one of those is out or has lost its note. In any
+//! Only a box whose witnesses have two or four seats may wait for that, and only while half of those are out or have lost their notes. In any
 //! other case the pool must get on by itself. The operator vouches for no disk that has gone back.
 
 use std::pin::pin;
 
 use futures::future::{Either, join_all, select};
 use layout::{BoxId, Map, Member};
+use protocol::List;
 
 use crate::faults::Saboteur;
 use crate::pool::Pool;
@@ -50,12 +51,15 @@ fn may_wait(pool: &Pool, saboteur: &Saboteur, map: &Map, box_id: BoxId, besieged
     let is_lost = |&(keeper, note): &(BoxId, Option<_>)| {
         note.is_none() || besieged.is_some_and(|address| map.find_any(address) == Some(keeper))
     };
-    // Until a change has ended, the list of two that the pool began with counts too.
-    let had_two = pool.recipe.is_bare() && !member.witnesses.is_settled();
-    (member.witnesses.current().len() < 3 || had_two)
+    let lost = pool.auditor.notes_of(map, box_id).iter().filter(|it| is_lost(it)).map(|it| it.0).collect();
+    let lacks_half = |list: List| (list.seats() < 3 || list.seats() == 4) && list.can_note(lost);
+    // Until a change has ended, the list that goes counts too.
+    [member.witnesses.current(), member.witnesses.former()]
+        .into_iter()
+        .filter(|it| it.seats() > 0)
+        .any(lacks_half)
         && Some(&*member.address) != besieged
-        && !map.is_serving(box_id, model.greeting().boot)
+        && !member.is_cleared(model.greeting().boot)
         && !saboteur.is_owed_a_disk(model)
         && !pool.auditor.may_have_lost_its_past(model)
-        && pool.auditor.notes_of(map, box_id).iter().any(is_lost)
 }

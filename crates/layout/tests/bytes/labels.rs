@@ -51,11 +51,13 @@ fn the_largest_nameplate_fits() {
 #[test]
 fn the_label_of_the_largest_pool_fits() {
     let (mut label, far) = (samples::label(), MapVersion(1 << 42));
-    let list = |first: u8| (first..first + 5).map(BoxId).collect();
+    let boxes = |first: u8| protocol::BoxSet::from_iter((first..first + 5).map(BoxId));
+    let list = |first| protocol::List::from(boxes(first)).doubling(BoxId(first));
     let member = layout::Member {
         address: "[2001:0db8:1111:2222:3333:4444:5555:6666]:65535".into(),
         rack: "r".repeat(64),
         boot: u64::MAX,
+        cleared: u64::MAX,
         witnesses: protocol::Witnesses::of(list(123)).join(list(122)),
         series: far,
         formatted: far,

@@ -60,8 +60,8 @@ impl<'a> Service<'a> {
         let notches = read_all(open & keepers, Series::NOTCH_ADDRESS, Series::NOTCH_ADDRESS + 8).await;
         let judge = |(box_id, own): (BoxId, Words)| {
             let (member, series) = map.member(box_id).zip(map.series(box_id))?;
-            let is_serving = map.is_serving(box_id, fabric::BootId(member.boot));
-            let (mut check, mut noted_on) = (Check::begin(member.witnesses, is_serving), BoxSet::EMPTY);
+            let is_cleared = member.is_cleared(fabric::BootId(member.boot));
+            let (mut check, mut noted_on) = (Check::begin(member.witnesses, is_cleared), BoxSet::EMPTY);
             for (&witness, words) in notes.iter().filter(|it| member.witnesses.all().contains(*it.0)) {
                 let note = words
                     .as_ref()

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use layout::WitnessBox;
+use protocol::Witnesses;
 
 use super::*;
 use crate::placement::tests::bare_map;
@@ -33,6 +34,10 @@ struct Case {
 
 impl Case {
     fn list(&self) -> BoxSet {
+        self.seats().boxes()
+    }
+
+    fn seats(&self) -> List {
         self.map.member(self.box_id).expect("it is a member").witnesses.current()
     }
 
@@ -41,7 +46,7 @@ impl Case {
     }
 
     fn outlasts(&self, lost: BoxSet) -> bool {
-        Witnesses::of(self.list()).can_note(self.list().minus(lost))
+        self.seats().can_note(self.list().minus(lost))
     }
 
     fn other_racks(&self) -> Vec<BoxSet> {
@@ -56,7 +61,7 @@ impl Case {
     fn settled(mut self) -> Case {
         for _ in 0..4 {
             let next = revise(&self.map, self.box_id, self.present(), |it| self.gone.contains(it));
-            if next == self.list() || !Witnesses::of(self.list()).join(next).can_note(self.present()) {
+            if next == self.seats() || !Witnesses::of(self.seats()).join(next).can_note(self.present()) {
                 return self;
             }
             self.map.member_mut(self.box_id).expect("it is a member").witnesses = Witnesses::of(next);
@@ -135,11 +140,35 @@ fn a_list_outlasts_a_rack_and_two_boxes_with_the_witnesses_that_are_asked_for() 
         let others = members.without(case.box_id);
         let pairs =
             others.iter().flat_map(|one| others.iter().map(move |it| BoxSet::EMPTY.with(one).with(it)));
-        let pairs = pairs.filter(|_| grown.len() <= case.list().len());
+        let pairs = pairs.filter(|_| grown.boxes().len() <= case.list().len());
         for lost in pairs.chain(case.other_racks()).filter(|&lost| members.minus(lost).len() >= 2) {
             assert!(case.outlasts(case.gone | lost), "{case}, and loses {lost:?}");
         }
     });
+}
+
+/// Whether it has just died, or has been given up and the list has changed.
+#[test]
+fn one_death_keeps_no_restarted_box_from_passing_unless_it_leaves_only_one_other_rack() {
+    for_each_case(|new, case| {
+        let racks = new.other_racks();
+        if racks.len() < 2 || case.gone.len() != 1 || (racks.len() == 2 && racks.contains(&case.gone)) {
+            return;
+        }
+        for it in [new, case] {
+            assert!(it.seats().can_expose(it.list().minus(case.gone)), "{it}, and loses {:?}", case.gone);
+        }
+    });
+}
+
+#[test]
+fn status_asks_for_a_witness_while_a_box_has_four_seats() {
+    let mut map = bare_map(&[0, 0, 0, 1, 1, 2].map(|rack| (rack, 1)));
+    let present = |map: &Map| map.addresses().map(|it| it.0).collect();
+    assert_eq!(choose(&map, BoxId(5), |_| true, |_| false).seats(), 4);
+    assert!(lacks_witnesses(&map, present(&map)));
+    add_witness(&mut map);
+    assert!(!lacks_witnesses(&map, present(&map)));
 }
 
 #[test]
@@ -162,5 +191,5 @@ fn a_new_series_has_a_witness_though_only_a_box_that_is_leaving_is_in_reach() {
     let mut map = bare_map(&[(0, 1), (1, 1), (2, 1), (2, 1)]);
     let (leaving, new) = (BoxId(2), BoxId(3));
     map.member_mut(leaving).expect("it is a member").draining = true;
-    assert_eq!(begin_among(&map, new, BoxSet::from_iter([leaving, new])), BoxSet::EMPTY.with(leaving));
+    assert_eq!(begin_among(&map, new, BoxSet::from_iter([leaving, new])), BoxSet::EMPTY.with(leaving).into());
 }

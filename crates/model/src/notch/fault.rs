@@ -49,12 +49,14 @@ pub fn apply(world: &mut World, config: &Config, fault: Fault) {
         Fault::GoBack(image) => {
             world.budget.backs -= 1;
             (world.disk, world.has_gone_back) = (image, true);
-            world.is_serving &= !config.restarts;
+            if config.restarts {
+                world.restart();
+            }
             break_connections(world, config);
         }
         Fault::PowerLoss => {
             world.budget.power_losses -= 1;
-            world.is_serving = false;
+            world.restart();
             break_connections(world, config);
             BoxId::all().take(world.notes.len()).for_each(|witness| break_with(world, witness));
             match config.flaw {

@@ -4,7 +4,7 @@ use protocol::witness::{Check, Order, Pass, Securing};
 use protocol::{BoxId, BoxSet, Notch, Verdict, Witnesses};
 
 use super::suites::{Config, Flaw, MENDER};
-use super::world::{Map, MapId, Node, Purpose, Stage, Word, World, list};
+use super::world::{Map, MapId, Node, PARTITIONS, Purpose, Stage, Word, World, Writes, list};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
@@ -37,6 +37,8 @@ pub enum Verb {
     /// It finds the notch damaged, and checks again.
     FindDamage,
     ReplaceNotch,
+    /// The replica with this write catches up beside both others, and becomes active.
+    CatchUp(Writes),
 }
 
 pub fn offer_all(world: &World, config: &Config, index: usize, offer: &mut impl FnMut(Verb)) {
@@ -88,6 +90,10 @@ pub fn offer_all(world: &World, config: &Config, index: usize, offer: &mut impl 
     if index == MENDER && is_between_jobs && world.budget.series > 0 {
         offer(Verb::BeginSeries);
     }
+    if index == MENDER && config.catches_up {
+        let replicas = (0..PARTITIONS).map(|partition| 1 << partition);
+        replicas.filter(|it| world.waiting & it != 0).for_each(|it| offer(Verb::CatchUp(it)));
+    }
 }
 
 fn offer_notes(
@@ -115,7 +121,7 @@ fn offer_mending(world: &World, config: &Config, offer: &mut impl FnMut(Verb)) {
     let is_due = |&witness: &BoxId| {
         world.notes[witness.index()].in_series(map.series).is_none() || world.old_witness == Some(witness)
     };
-    let witnesses = map.witnesses.all() | list(config.next_list);
+    let witnesses = map.witnesses.all() | list(config.next_list).boxes();
     let is_early = config.has(Flaw::NotchBeforeGap);
     witnesses.iter().filter(|it| is_due(it) || is_early).for_each(|witness| offer(Verb::BeginFill(witness)));
     if !map.witnesses.is_settled() {
@@ -152,7 +158,7 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             let verdict =
                 check.conclude(if config.has(Flaw::NotchBeforeNotes) { Some(node.seen) } else { notch });
             world.has_refused_intact_disk |= verdict == Verdict::Failed && !world.has_gone_back;
-            world.is_serving |= index == MENDER && verdict.pass().is_some();
+            world.clear(index == MENDER && verdict.pass().is_some());
             let ready =
                 |pass: Pass| Node { stage: Stage::Ready, pass: Some(pass), seen: pass.notch(), ..node };
             node = verdict.pass().map(ready).unwrap_or_default();
@@ -217,6 +223,11 @@ pub fn apply(world: &mut World, config: &Config, index: usize, verb: Verb) {
             older.for_each(|it| it.is_connected = false);
             node.stage = begin(Purpose::Settle, Securing::begin, node);
         }
+        (Verb::CatchUp(replica), _) => {
+            world.disk.writes |= world.answered & replica;
+            world.waiting &= !replica;
+            world.clear(false);
+        }
         (Verb::FindDamage, _) => node.stage = checking(world, node.map).stage,
         _ => unreachable!("{verb:?} was offered"),
     }
@@ -231,7 +242,7 @@ fn connect(world: &mut World, config: &Config, index: usize, map: MapId) -> Node
 }
 
 fn checking(world: &World, map: MapId) -> Node {
-    let check = Check::begin(world.map(map).witnesses, world.is_serving);
+    let check = Check::begin(world.map(map).witnesses, world.is_cleared);
     Node { stage: Stage::Checking { check, heard: BoxSet::EMPTY }, ..Node::connected(map) }
 }
 

@@ -63,11 +63,14 @@ pub struct Config {
     /// The nodes that passed long before the search begins, and so need turn no page.
     pub connected: &'static [usize],
     pub first_notch: Notch,
+    /// A witness that is named twice in a row has two seats.
     pub list: &'static [u8],
     /// The list that the mender changes to, if any.
     pub next_list: &'static [u8],
     /// Whether the box restarts when it goes back.
     pub restarts: bool,
+    /// Whether its replicas may then catch up, one at a time.
+    pub catches_up: bool,
     pub budget: Budget,
     pub flaw: Option<Flaw>,
     pub goal: Goal,
@@ -102,6 +105,7 @@ const BASE: Config = Config {
     list: &[0, 1, 2],
     next_list: &[],
     restarts: false,
+    catches_up: false,
     budget: ONE_BACK,
     flaw: None,
     goal: Goal::AnswerOnOldDisk,
@@ -145,6 +149,24 @@ const LIST_OF_TWO: Config = Config {
     budget: Budget { sessions: 1, emptied_witnesses: 1, ..TWO_BACKS },
     ..BASE
 };
+const DOUBLE_SEAT: Config = Config { name: "notch-double-seat", list: &[0, 1, 2, 2], ..LIST_OF_TWO };
+const CATCHING_UP: Config =
+    Config { name: "notch-catching-up", catches_up: true, budget: ONE_BACK, ..DOUBLE_SEAT };
+const FOUR_SEATS: Config = Config {
+    name: "notch-four-seats",
+    list: &[0, 1, 2, 3],
+    budget: ONE_WRITE,
+    goal: Goal::Exposed,
+    ..CATCHING_UP
+};
+const TO_DOUBLE_SEAT: Config = Config {
+    name: "notch-to-a-double-seat",
+    list: &[0, 1],
+    next_list: &[0, 1, 2, 2],
+    restarts: true,
+    catches_up: true,
+    ..NEW_LIST
+};
 const DAMAGE: Config = Config {
     name: "notch-damage",
     budget: Budget { damaged_notches: 1, ticks: 1, writes: 1, ..TWO_BACKS },
@@ -173,6 +195,11 @@ pub const SMALL: &[Config] = &[
         ..NEW_SERIES
     },
     LIST_OF_TWO,
+    CATCHING_UP,
+    FOUR_SEATS,
+    TO_DOUBLE_SEAT,
+    // Only the seats change.
+    Config { name: "notch-from-a-double-seat", list: &[0, 1, 2, 2], next_list: &[0, 1, 2], ..TO_DOUBLE_SEAT },
     DAMAGE,
 ];
 
@@ -184,6 +211,14 @@ pub const LARGE: &[Config] = &[
         ..BASE
     },
     Config { name: "notch-three-servers", servers: 3, budget: Budget { leases: 2, ..TWO_BACKS }, ..BASE },
+    DOUBLE_SEAT,
+    Config { name: "notch-four-seats-large", budget: Budget { sessions: 1, ..ONE_BACK }, ..FOUR_SEATS },
+    Config {
+        name: "notch-double-seat-moves",
+        list: &[0, 1, 2, 2],
+        next_list: &[0, 0, 2, 3],
+        ..TO_DOUBLE_SEAT
+    },
     Config { name: "notch-list-of-five", list: &[0, 1, 2, 3, 4], budget: TWO_BACKS, ..BASE },
     Config {
         name: "notch-emptied-twice",
@@ -252,7 +287,9 @@ mod tests {
 
     /// The limit that the guarantees state.
     #[test]
-    fn a_list_of_two_misses_a_box_that_goes_back_without_a_restart() {
-        assert_eq!(search(Config { restarts: false, ..LIST_OF_TWO }), Verdict::Broken(Violation::WriteLost));
+    fn an_even_list_misses_a_box_that_goes_back_without_a_restart() {
+        for config in [LIST_OF_TWO, DOUBLE_SEAT] {
+            assert_eq!(search(Config { restarts: false, ..config }), Verdict::Broken(Violation::WriteLost));
+        }
     }
 }

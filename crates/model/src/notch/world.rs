@@ -1,12 +1,14 @@
 //! The box, its witnesses, the maps and the nodes, and what must hold of them.
 
-use protocol::witness::{Check, Order, Pass, Securing};
-use protocol::{BoxId, BoxSet, Notch, Verdict, Witnesses};
+use protocol::witness::{Check, Order, Pass, Securing, is_cleared};
+use protocol::{BoxId, BoxSet, Generation, List, Notch, Status, Verdict, Witnesses};
 use smallvec::{SmallVec, smallvec};
 
 use super::suites::{Budget, Config, Goal, MENDER};
 
 pub const WITNESSES_MAX: usize = 6;
+/// A search in which replicas catch up has no more writes than this.
+pub const PARTITIONS: u32 = 2;
 
 /// An index into the world's maps.
 pub type MapId = u8;
@@ -55,8 +57,10 @@ pub struct World {
     /// Every disk that the box has had, in order of value, for as long as it may still go back.
     pub images: SmallVec<[Disk; 8]>,
     pub has_gone_back: bool,
-    /// The mender's check has passed since the box last restarted, so the box has an active replica.
-    pub is_serving: bool,
+    /// What the map says of the disk, under the box's present boot.
+    pub is_cleared: bool,
+    /// The replicas that have yet to catch up since the box restarted. Each write is in a partition of its own.
+    pub waiting: Writes,
     pub notes: [Word; WITNESSES_MAX],
     /// The witness that has gone back, until it has been mended.
     pub old_witness: Option<BoxId>,
@@ -133,15 +137,17 @@ impl Node {
     }
 }
 
-pub fn list(ids: &[u8]) -> BoxSet {
-    ids.iter().copied().map(BoxId).collect()
+/// A witness that is named twice in a row has two seats.
+pub fn list(seats: &[u8]) -> List {
+    let boxes = BoxSet::from_iter(seats.iter().copied().map(BoxId));
+    seats.windows(2).filter(|it| it[0] == it[1]).map(|it| BoxId(it[0])).fold(boxes.into(), List::doubling)
 }
 
 impl World {
     pub fn new(config: &Config) -> World {
         let word = Word::new(0, config.first_notch);
         let mut notes = [Word::default(); WITNESSES_MAX];
-        list(config.list).iter().for_each(|witness| notes[witness.index()] = word);
+        list(config.list).boxes().iter().for_each(|witness| notes[witness.index()] = word);
         let mut nodes: SmallVec<[Node; 3]> = smallvec![Node::default(); config.servers + 1];
         let early = Pass::at(Notch::default());
         for &index in config.connected {
@@ -152,7 +158,8 @@ impl World {
             disk: Disk { notch: word, writes: 0, shown: 0 },
             images: SmallVec::new(),
             has_gone_back: false,
-            is_serving: true,
+            is_cleared: true,
+            waiting: 0,
             notes,
             old_witness: None,
             maps: smallvec![Map { witnesses: Witnesses::of(list(config.list)), series: 0 }],
@@ -179,6 +186,22 @@ impl World {
         self.answered_lately = 0;
     }
 
+    pub fn restart(&mut self) {
+        (self.is_cleared, self.waiting) = (false, Writes::MAX >> (Writes::BITS - PARTITIONS));
+    }
+
+    /// The mender agrees on a map, and has seen the disk pass or not.
+    pub fn clear(&mut self, has_passed: bool) {
+        let status = |partition: u32| match self.waiting >> partition & 1 {
+            0 => Status::Active,
+            _ => Status::CatchingUp { since: Generation::default() },
+        };
+        if is_cleared(has_passed, (0..PARTITIONS).map(status)) {
+            // The rest is believed.
+            (self.is_cleared, self.waiting) = (true, 0);
+        }
+    }
+
     /// Takes an image, and forgets what can no longer matter.
     pub fn tidy(&mut self) {
         if self.budget.backs == 0 {
@@ -198,7 +221,7 @@ impl World {
     /// A check under `map` that hears the witnesses whose notes are `wanted`, all at this moment.
     fn check(&self, map: Map, wanted: impl Fn(Notch, Notch) -> bool) -> Verdict {
         let notch = self.disk.notch.in_series(map.series);
-        let mut check = Check::begin(map.witnesses, self.is_serving);
+        let mut check = Check::begin(map.witnesses, self.is_cleared);
         for witness in map.witnesses.all().iter() {
             let note = self.notes[witness.index()].in_series(map.series);
             if note.zip(notch).is_none_or(|(note, notch)| wanted(note, notch)) {

@@ -108,7 +108,7 @@ impl MapFacts for Map {
     }
 
     fn has_most_seats(&self, member: BoxId, boxes: BoxSet) -> bool {
-        let has_most = |list: BoxSet| (list & boxes).len() * 2 > list.len();
+        let has_most = |list: protocol::List| list.seats_of(boxes) * 2 > list.seats();
         self.member(member)
             .is_some_and(|it| has_most(it.witnesses.current()) && has_most(it.witnesses.former()))
     }

@@ -65,16 +65,12 @@ impl Auditor {
         lists(member.witnesses).can_note(higher.map(|(keeper, _)| keeper).collect())
     }
 
-    /// Whether a member has only two witnesses, and so needs both once it has restarted.
-    pub fn has_short_list(&self, address: &str) -> bool {
-        let list = |map: Rc<Map>| Some(map.member(map.find(address)?)?.witnesses.all());
-        self.newest_map().and_then(list).is_some_and(|list| list.len() < 3)
-    }
-
-    /// The addresses of a member's witnesses that are still in the pool.
-    pub fn witnesses_of<'a>(map: &'a Map, address: &str) -> impl Iterator<Item = &'a str> + use<'a> {
-        let list = map.find(address).and_then(|box_id| map.member(box_id)).map(|it| it.witnesses.all());
-        map.addresses().filter(move |it| list.is_some_and(|list| list.contains(it.0))).map(|it| &**it.1)
+    /// Whether a member's witnesses have an even number of seats, so that it needs more of them once it has restarted.
+    pub fn has_even_list(&self, address: &str) -> bool {
+        let witnesses = |map: Rc<Map>| Some(map.member(map.find(address)?)?.witnesses);
+        let is_even =
+            |it: Witnesses| it.current().seats().is_multiple_of(2) && it.former().seats().is_multiple_of(2);
+        self.newest_map().and_then(witnesses).is_some_and(|it| it.all().len() < 3 || is_even(it))
     }
 
     /// Whether an operator has vouched for a box since it last started.
@@ -196,8 +192,8 @@ impl WitnessAudit {
         if Some(notch) < anatomy.notch(series) {
             return Err("lowers a notch".into());
         }
-        // With two witnesses, one that has caught up passes by either.
-        if self.0.runs_exposed(map, address) && !self.0.has_short_list(address) {
+        // With two or four seats, one that has caught up passes by half.
+        if self.0.runs_exposed(map, address) && !self.0.has_even_list(address) {
             return Err("raises the notch of a disk that is exposed".into());
         }
         Ok(())

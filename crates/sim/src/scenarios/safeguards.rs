@@ -101,7 +101,7 @@ fn no_rack_has_most_witnesses_of_a_box_in_another() {
                 for ((_, own), (_, other)) in map.members().flat_map(|a| map.members().map(move |b| (a, b))) {
                     let (list, rack) =
                         (own.witnesses.current(), map.members_that(|_, it| it.rack == other.rack));
-                    let is_spread = own.rack == other.rack || (list & rack).len() * 2 <= list.len();
+                    let is_spread = own.rack == other.rack || list.seats_of(rack) * 2 <= list.seats();
                     require(is_spread, &format!("{boxes} boxes in {racks} racks have the list {list:?}"))?;
                 }
                 Ok(())
@@ -154,7 +154,8 @@ fn no_list_is_settled_while_a_sleeper_may_go_by_the_old_one() {
         caller.process.pause_until(pool.world.now() + ms(60_000));
         let address = pool.network.boxes[3].address.clone();
         ask(pool, Wish::AddWitness { address, rack: String::new() }).await?;
-        let has_grown = |it: &layout::Member| it.witnesses.is_settled() && it.witnesses.current().len() == 3;
+        let has_grown =
+            |it: &layout::Member| it.witnesses.is_settled() && it.witnesses.current().seats() == 3;
         await_map(pool, "the lists do not grow", |map| map.members().all(|it| has_grown(it.1))).await?;
         let is_revoked = passes.iter().map(key_of).zip(keys).all(|(now, then)| now != then);
         require(is_revoked, "the sleeper still has a lease")

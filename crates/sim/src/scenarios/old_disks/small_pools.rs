@@ -112,8 +112,8 @@ fn a_newcomer_that_dies_before_it_holds_anything_costs_a_bare_pool_nothing() {
     lose_two_boxes_amid_a_move(0);
 }
 
-/// Four boxes in three racks have lists of two. The old disk catches up in the partitions that do not need the third box,
-/// which alone has the note that would expose it.
+/// Four boxes are in three racks. The old disk could catch up in the partitions that do not need the third box, and half of
+/// its witnesses' seats lack the note that exposes it.
 #[test]
 fn an_old_disk_that_has_caught_up_in_one_partition_is_not_believed_in_another() {
     let adjust = |recipe: &mut Recipe| {
@@ -125,7 +125,7 @@ fn an_old_disk_that_has_caught_up_in_one_partition_is_not_believed_in_another() 
         let (world, map) = (&pool.world, pool.map().ok_or("there is no map")?);
         let [old, lagging, third] = [1, 2, 3].map(|index| &pool.network.boxes[index]);
         let list = map.member(id(1)).map(|it| it.witnesses.all());
-        require(list == Some([id(2), id(3)].into_iter().collect()), "the box has other witnesses")?;
+        require(list == Some([id(0), id(2), id(3)].into_iter().collect()), "the box has other witnesses")?;
         let name = name_in(&map, map.replicas_on(id(3)).next().ok_or("the third box has no replica")?.0);
         let write = async |value: &'static str| {
             caller.server.put(name.clone(), value).await.map_err(|it| it.to_string())
