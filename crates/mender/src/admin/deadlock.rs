@@ -12,6 +12,7 @@ use protocol::{Deadlock, Disk, Replica, Voters};
 use replica::board;
 
 use super::common::{Error, PATIENCE, claim, patiently};
+use super::dialler::Dialler;
 use super::evidence::Evidence;
 use super::recruit::Recruit;
 use crate::abandoned::IF_RESTORED;
@@ -56,27 +57,43 @@ pub(super) async fn glance_at_all(
     host: &(dyn Host + 'static),
     addresses: &[String],
 ) -> (Result<Canvass<Glance>, &'static str>, Vec<String>) {
+    glance_with(&Dialler::new(host), addresses).await
+}
+
+/// The same for a command that looks more than once.
+pub(super) async fn glance_with(
+    dialler: &Dialler<'_>,
+    addresses: &[String],
+) -> (Result<Canvass<Glance>, &'static str>, Vec<String>) {
+    dialler.watching(glance(dialler, addresses)).await
+}
+
+async fn glance(
+    dialler: &Dialler<'_>,
+    addresses: &[String],
+) -> (Result<Canvass<Glance>, &'static str>, Vec<String>) {
+    let host = dialler.host;
     let (running, passes) = (RefCell::new(Vec::new()), RefCell::new(Vec::<(Rc<Link>, Pass)>::new()));
     let glance = async |address: &str| {
-        let link = Rc::new(host.connect(address).await.ok()?);
+        let link = dialler.connect(address).await?;
         running.borrow_mut().push(address.to_string());
         let read = async {
             let pass = claim(host, &link).await?;
             passes.borrow_mut().push((link.clone(), pass));
             Ok::<_, Error>(Identity::read(&link).await?)
         };
-        Some(Glance { address: address.into(), identity: patiently(host, &link, read).await?, link })
+        Some(Glance { address: address.into(), identity: read.await.ok()?, link })
     };
     let glances = canvass::gather(addresses.iter().cloned().collect(), glance).await;
     // While a silent box was waited for, a grace may have revoked the leases on the others.
-    let renew = async |it: Glance| match host.timeout(PATIENCE, it.link.read(0, 8, Flush::No)).await? {
+    let renew = async |it: Glance| match it.link.read(0, 8, Flush::No).await {
         Ok(_) => Some(it),
         Err(_) => glance(&it.address).await,
     };
     let glances = join_all(glances.into_iter().map(renew)).await.into_iter().flatten().collect();
     let canvass = Canvass::of(host, glances, PATIENCE).await;
     let passes = passes.take();
-    host.timeout(PATIENCE, join_all(passes.iter().map(|(link, pass)| board::revoke(link, [*pass])))).await;
+    join_all(passes.iter().map(|(link, pass)| board::revoke(link, [*pass]))).await;
     (canvass, running.take())
 }
 

@@ -9,7 +9,8 @@ use protocol::{Deadlock, Disk, Replica, Verdict};
 use replica::board;
 
 use super::common::{Error, PATIENCE};
-use super::deadlock::{Glance, glance_at_all};
+use super::deadlock::{Glance, glance_at_all, glance_with};
+use super::dialler::Dialler;
 use crate::canvass::{Answer, Canvass};
 use crate::session::Identity;
 
@@ -115,8 +116,9 @@ pub enum Trusted {
 /// Has a box let in as after a plain restart, whatever is known against its disk, and with the witnesses that are in reach.
 pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str) -> Result<Trusted, Error> {
     let refuse = |reason: &str| Error::Refused(format!("{reason}; see `ppool status`"));
+    let dialler = Dialler::new(&*host);
     let canvass =
-        glance_at_all(&*host, addresses).await.0.map_err(|_| refuse("no box with a map answers"))?;
+        glance_with(&dialler, addresses).await.0.map_err(|_| refuse("no box with a map answers"))?;
     let box_id = canvass.map.find(address).ok_or_else(|| refuse("the pool has no box at that address"))?;
     let member = canvass.map.member(box_id).expect("it has been found");
     let examined = found(&canvass, box_id).ok_or_else(|| refuse("that box does not answer"))?;
@@ -134,7 +136,7 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
             return Err(refuse("the box has just restarted"));
         }
         link.write(Scratch::of(link.greeting()).trusted, &member.series.0.to_le_bytes(), Flush::No).await?;
-        if let Ok(after) = glance_at_all(&*host, addresses).await.0
+        if let Ok(after) = glance_with(&dialler, addresses).await.0
             && after.roll().count(after.map.voters).is_err()
         {
             let others =

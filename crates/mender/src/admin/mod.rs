@@ -8,6 +8,7 @@ mod collections;
 mod common;
 mod compare;
 mod deadlock;
+mod dialler;
 mod disks;
 mod evidence;
 mod finish_init;

@@ -14,6 +14,7 @@ mod survivors;
 mod trusted;
 mod unanswered;
 mod uneven_racks;
+mod waits;
 mod witnesses;
 
 use self::story::Event::*;
