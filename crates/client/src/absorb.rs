@@ -3,6 +3,9 @@
 //! Such a put is ordered just before the other, where nobody can see it. That moment lies within the call if the
 //! other was not yet committed when the call began, and is committed when it ends. A put that depends on the time takes effect
 //! earlier, just after the commit of its base. So there it is the base that must not have been committed yet.
+//!
+//! The same goes for a put whose caller [may give up](crate::recall). The other may be its own earlier put, which it has given
+//! up while that was on its way. One that was built on a later base has looked for its caller's close since.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -113,7 +116,8 @@ fn note_ceiling(step: &Step, batch: &Batch) {
 }
 
 fn absorbs(other: &Summary, call: &Call) -> bool {
-    let is_timely = |ceiling: Rank| !other.may_rest_on_time() || other.rank().seq > ceiling.seq + 1;
+    let needs_later_base = other.may_rest_on_time() || call.recall.is_some();
+    let is_timely = |ceiling: Rank| !needs_later_base || other.rank().seq > ceiling.seq + 1;
     let has_overtaken =
         call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling && is_timely(ceiling));
     call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)

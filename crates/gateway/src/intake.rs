@@ -17,7 +17,6 @@ use crate::backlog::{Backlog, Refused, Sent};
 use crate::budget::{Account, RESERVE_BYTES};
 use crate::input::Input;
 use crate::library::Library;
-use crate::shared::Departure;
 use crate::store::Store;
 use crate::task::Task;
 use crate::worker::Worker;
@@ -28,8 +27,6 @@ pub const SOCKETS_BYTES_MAX: u64 = 16 << 20;
 const EAGER_BYTES_MAX: usize = 32 << 20;
 /// A blocked send goes on when a third of its socket is free, which is at most 1.4 MiB on Linux. redis-py waits 5 s.
 const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
-/// A client that closes its side this soon after its commands may be listening, as `nc` is.
-const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// `redis.asyncio` gives a whole pipeline those 5 s.
 const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
 /// So much of go-redis's timeout is kept for the refusals.
@@ -70,8 +67,6 @@ pub struct Intake<R> {
     pub is_cut_short: bool,
     /// The first tick since the last lull.
     busy_since: Option<Time>,
-    /// The same, or when something has last come since.
-    heard_at: Option<Time>,
     worker: Rc<Worker>,
     task: Rc<Task>,
     account: Rc<Account>,
@@ -84,9 +79,6 @@ pub struct Intake<R> {
     /// What had been written when the backlog was last seen empty.
     written_before_bytes: u64,
     failure: Option<io::Error>,
-    departure: Option<Departure>,
-    /// How long a client that is gone had waited for replies, at most.
-    stayed_for: Option<Duration>,
 }
 
 impl<R: AsyncRead + Unpin> Intake<R> {
@@ -101,7 +93,6 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             library: Library::default(),
             is_cut_short: false,
             busy_since: None,
-            heard_at: None,
             worker: store.worker.clone(),
             task: store.task.clone(),
             account: store.account.clone(),
@@ -110,8 +101,6 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             last_tick: (now, 0),
             written_before_bytes: 0,
             failure: None,
-            departure: None,
-            stayed_for: None,
         }
     }
 
@@ -161,7 +150,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
-        (self.wanted_bytes, self.busy_since, self.heard_at) = (0, None, None);
+        (self.wanted_bytes, self.busy_since) = (0, None);
         let received_bytes = self.input.received_bytes;
         self.is_cut_short = false;
         self.note_caught_up();
@@ -247,13 +236,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             let task = self.task.clone();
             tokio::select! {
                 biased;
-                read = self.read() => {
-                    if read.is_err() || self.input.is_closed {
-                        self.note_departure();
-                    }
-                    read?;
-                    self.heard_at = Some(self.worker.now());
-                }
+                read = self.read() => read?,
                 () = task.tick() => {}
             }
         }
@@ -275,25 +258,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.input.read().await
     }
 
-    /// For a client that is gone. One that never waited for replies counts on its commands, as it could in Redis. A long
+    /// For a client that is gone, and has never waited for replies. It counts on its commands, as it could in Redis. A long
     /// pipeline goes on only for as long as one call might take.
-    pub fn may_run_on(&mut self, now: Time, stayed_for: impl FnOnce() -> Option<Duration>) -> bool {
-        self.note_departure();
+    pub fn may_run_on(&self, now: Time) -> bool {
         let Lull { until, received_bytes, .. } = self.lulls[1];
-        let is_short = self.input.received_bytes - received_bytes < SHORT_PIPELINE_BYTES;
-        let stayed_for =
-            *self.stayed_for.get_or_insert_with(|| stayed_for().unwrap_or(now.saturating_sub(until)));
-        let has_given_up = stayed_for >= CLOSE_DELAY_MAX || self.task.is_abandoned.get();
-        !has_given_up && (is_short || now < until + self.worker.timeout)
-    }
-
-    fn note_departure(&mut self) {
-        if self.departure.is_some() {
-            return;
-        }
-        let now = self.worker.now();
-        self.task.is_abandoned.set(self.heard_at.is_some_and(|heard_at| now >= heard_at + CLOSE_DELAY_MAX));
-        self.departure = Some(Departure::new(&self.worker.shared));
+        self.input.received_bytes - received_bytes < SHORT_PIPELINE_BYTES || now < until + self.worker.timeout
     }
 
     fn set_pace(&mut self, replies: Replies) {
@@ -307,7 +276,6 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         // No socket holds so many replies, so this client reads them while it sends. It can wait.
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
         self.busy_since.get_or_insert(now);
-        self.heard_at.get_or_insert(now);
         let may_time_send = match self.library {
             Library::RedisPy | Library::GoRedis { .. } => true,
             Library::Other => !reads_along,

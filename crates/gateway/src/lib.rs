@@ -14,6 +14,7 @@
 //! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `shared`, `backlog`, `door`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
 //! | `worker`, `gate`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
+//! | `caller`, `parting` | Whether a client that has closed has given its writes up. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
 //! | `homes`, `post` | Which thread makes a key's calls, and how they get there. |
 //! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
@@ -23,6 +24,7 @@ mod activity;
 mod args;
 mod backlog;
 mod budget;
+mod caller;
 mod cluster;
 mod commands;
 mod connection;
@@ -46,6 +48,7 @@ mod lua;
 mod meters;
 pub mod metrics;
 mod output;
+mod parting;
 mod pipeline;
 mod post;
 mod promise;
@@ -66,12 +69,13 @@ mod words;
 mod worker;
 
 pub use crate::args::{Args, Order};
+pub use crate::caller::Delivery;
 pub use crate::commands::hashes::encode_hash;
 pub use crate::commands::info::resident_bytes;
-pub use crate::connection::Delivery;
 pub use crate::helper_job::run_helper;
 pub use crate::helpers::HELPER_COMMAND;
 pub use crate::listener::run;
+pub use crate::parting::Close;
 pub use crate::service::Service;
 
 /// Any bytes parse alike however they are cut, and what comes out can be looked up as a command.

@@ -10,11 +10,19 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use fabric::Time;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::connection::Delivery;
+use crate::caller::Delivery;
+use crate::parting::Close;
 use crate::shared::Seat;
+
+/// States of TCP, as Linux numbers them.
+const RESET: u8 = 7;
+const HALF_CLOSED: u8 = 8;
 
 /// One clone carries the bytes, perhaps below TLS, and another is asked about them. The last one closes the socket.
 #[derive(Clone)]
@@ -23,6 +31,7 @@ pub struct Socket(Arc<TcpStream>);
 /// A client's place at the gateway.
 pub struct Place {
     pub socket: Socket,
+    pub has_tls: bool,
     pub _seat: Seat,
     /// Counts it among its thread's connections.
     pub _load: Arc<()>,
@@ -115,10 +124,28 @@ impl AsyncWrite for Socket {
 }
 
 impl Delivery for Place {
-    fn client_stayed_for(&self) -> Option<Duration> {
-        // Its close is an acknowledgement too, and a reset is none.
+    fn close(&self, now: Time) -> Option<Close> {
         let info = self.socket.info();
-        Some(Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into()))
+        // A close is an acknowledgement too. A reset is none, so the kernel does not say when it came.
+        let ago_ms = match info.tcpi_state {
+            HALF_CLOSED => info.tcpi_last_ack_recv,
+            RESET => 0,
+            _ => return None,
+        };
+        Some(Close {
+            at: now.saturating_sub(Duration::from_millis(ago_ms.into())),
+            after_last_byte: Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(ago_ms).into()),
+            may_end_stream: info.tcpi_state == HALF_CLOSED && !self.has_tls,
+        })
+    }
+
+    fn closed(&self) -> LocalBoxFuture<'_, ()> {
+        // The event loop does not ask for urgent data. So this interest is met by a close, and not by bytes.
+        self.socket.0.ready(Interest::PRIORITY).map(drop).boxed_local()
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.socket.as_fd())
     }
 
     fn is_complete(&self) -> bool {

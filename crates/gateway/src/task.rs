@@ -18,8 +18,6 @@ const STEPS_PER_SLICE: usize = 128;
 pub struct Task {
     /// Whether the thread's ticks wake it.
     pub is_busy: Cell<bool>,
-    /// Its client has waited for replies, and then closed the connection.
-    pub is_abandoned: Cell<bool>,
     has_tick: Cell<bool>,
     waker: RefCell<Option<Waker>>,
     slice_began_at: Cell<Option<Time>>,

@@ -101,7 +101,7 @@ pub async fn update_slowly<Seen, Thought, T>(
     shared: &Rc<Shared>,
     keys: Vec<Bytes>,
     reading: Reading,
-    (waited, deadline): (Duration, Time),
+    (waited, deadline, recall): (Duration, Time, Option<Recall>),
     look: impl FnOnce(&mut Update) -> Seen,
     think: impl AsyncFnOnce(Seen) -> Thought,
     change: impl FnOnce(&mut Update, Thought) -> T,
@@ -110,7 +110,8 @@ pub async fn update_slowly<Seen, Thought, T>(
     let (desk, tags) = (Desk::new(&shared.stock), transaction::group(keys)?);
     let look = |update: &mut Update| update.run_at(&desk, look).0;
     let change = |update: &mut Update, thought| update.run_at(&desk, |update| change(update, thought));
-    let ran = transaction::run_slowly(shared, tags, reading, (waited, deadline), look, think, change).await;
+    let ran =
+        transaction::run_slowly(shared, tags, reading, (waited, deadline, recall), look, think, change).await;
     let Some((output, sequel)) = ran? else { return Ok(None) };
     let Some((setbacks, _)) = follow_up(&hidden, sequel) else { return Ok(Some(output)) };
     overcome(&hidden, &desk, setbacks).await.map(|_| None)

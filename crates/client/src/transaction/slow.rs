@@ -13,6 +13,7 @@ use super::attempt::{Attempt, Prepared};
 use super::{Coordinator, Reading, refresh};
 use crate::error::Error;
 use crate::meet::SLOW_PATIENCE;
+use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::update::{Excerpt, LAPSED, Needs, PARTED, Update};
 
@@ -23,13 +24,13 @@ pub async fn run_slowly<Seen, Thought, T>(
     shared: &Rc<Shared>,
     tags: Vec<Vec<Bytes>>,
     reading: Reading,
-    (waited, deadline): (Duration, Time),
+    (waited, deadline, recall): (Duration, Time, Option<Recall>),
     look: impl FnOnce(&mut Update) -> Seen,
     think: impl AsyncFnOnce(Seen) -> Thought,
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
     let mut coordinator = Coordinator::new(shared, tags, reading, deadline);
-    coordinator.is_slow = true;
+    (coordinator.is_slow, coordinator.recall) = (true, recall);
     // It keeps its age, so that in the end it is the oldest.
     coordinator.began_ms = coordinator.began_ms.saturating_sub(waited.as_millis() as u64);
     shared.context().stats().transactions += 1;

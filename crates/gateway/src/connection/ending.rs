@@ -13,9 +13,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
 use crate::backlog::Refused;
+use crate::caller::Caller;
 use crate::intake::{ONE_PIECE_BYTES, QUIET_TIME};
 use crate::library::Library;
-use crate::shared::WORK_AFTER_STOP_MAX;
+use crate::parting::Close;
+use crate::shared::{Departure, WORK_AFTER_STOP_MAX};
+use crate::store::Store;
+use crate::worker::Worker;
 
 /// This long after a stop, it is not waited for any more.
 const LISTEN_MAX: Duration = Duration::from_secs(7);
@@ -23,24 +27,6 @@ const LISTEN_MAX: Duration = Duration::from_secs(7);
 const REFUSAL_TIME: Duration = Duration::from_micros(20);
 /// How long a client must have sent nothing before its socket is closed.
 const LINGER: Duration = Duration::from_millis(200);
-
-/// What lies below a connection's byte stream.
-pub trait Delivery {
-    /// Whether all that has been written has reached the client's machine.
-    fn is_complete(&self) -> bool;
-
-    /// How long after its last byte a client that is gone was still there, if that is known.
-    fn client_stayed_for(&self) -> Option<Duration> {
-        None
-    }
-}
-
-/// For a stream that loses nothing when it is dropped.
-impl Delivery for () {
-    fn is_complete(&self) -> bool {
-        true
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Stop {
@@ -52,7 +38,36 @@ pub struct Stop {
     has_refused: bool,
 }
 
+/// Runs beside a connection. It must see the close before the client has acknowledged any later reply, which would hide
+/// when that came.
+pub async fn watch_for_close(caller: &Caller, worker: &Worker) -> ! {
+    caller.delivery.closed().await;
+    note_close(caller, worker);
+    let _departure = Departure::new(&worker.shared);
+    std::future::pending().await
+}
+
+fn note_close(caller: &Caller, worker: &Worker) {
+    let now = worker.now();
+    let close = caller.delivery.close(now).unwrap_or(Close::seen_at(now));
+    caller.wait().note_close(close, worker.last_stall());
+}
+
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
+    /// Comes before each step. Fails if the client is gone, and its commands must not run on.
+    pub(super) fn follow_close(&mut self) -> io::Result<()> {
+        let Store { caller, worker, .. } = &self.session.store;
+        let is_gone = self.output.is_broken || self.intake.input.is_reset;
+        // TLS can end a stream whose socket stays open.
+        if is_gone || self.intake.input.is_closed {
+            note_close(caller, worker);
+        }
+        if is_gone && (caller.wait().has_given_up() || !self.intake.may_run_on(self.now)) {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        Ok(())
+    }
+
     /// Comes before each step while the gateway is stopping.
     pub(super) async fn follow_stop(&mut self, stopping_for: Duration) -> io::Result<()> {
         let mut stop = match self.stop {
@@ -72,11 +87,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     async fn begin_stop(&mut self) -> io::Result<Stop> {
-        let had_ended = self.intake.input.ended;
         self.read_backlog(self.intake.input.parsed_bytes).await?;
-        if self.intake.input.is_closed && !had_ended {
-            self.mark_overdue();
-        }
         self.intake.shelve();
         self.intake.latecomers = Some(Refused::default());
         let (now, heard_bytes) = (self.session.store.worker.now(), self.intake.input.received_bytes);
@@ -111,7 +122,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Delivers the last replies. If a socket is closed with input unread, or gets more afterwards, the kernel resets
     /// the connection and drops what it has not sent. So this reads on until the client has left, or has everything.
-    pub(super) async fn close(&mut self, delivery: &impl Delivery) -> io::Result<()> {
+    pub(super) async fn close(&mut self) -> io::Result<()> {
         self.session.quitting = true;
         self.intake.input.end();
         self.refuse_waiting();
@@ -125,7 +136,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let linger = async {
             while !input.is_closed {
                 let read = store.worker.host.timeout(LINGER, input.read()).await.transpose()?;
-                if read.is_none() && delivery.is_complete() {
+                if read.is_none() && store.caller.delivery.is_complete() {
                     break;
                 }
                 store.yield_if_due().await;

@@ -9,6 +9,7 @@
 mod admission;
 mod ending;
 mod memory;
+mod pause;
 
 use std::io;
 use std::time::Duration;
@@ -18,8 +19,8 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::admission::Admission;
-pub use self::ending::Delivery;
 use self::ending::Stop;
+use self::pause::REFILL_TIME;
 use crate::activity::Finished;
 use crate::budget::RESERVE_BYTES;
 use crate::cluster::Redirector;
@@ -43,14 +44,6 @@ const UNSENT_BYTES_MAX: usize = 2 * WRITE_BYTES;
 const SHORT_UNSENT_BYTES_MAX: usize = RESERVE_BYTES / 8;
 /// A connection that is stopping, or whose replies wait, goes round its loop at the first tick after this long.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// A socket that holds less is not full, so nothing waits behind it at the client.
-const FULL_SOCKET_BYTES_MIN: u64 = 16 << 10;
-/// What waits behind a full socket follows within this time, once there is room.
-const REFILL_TIME: Duration = Duration::from_millis(250);
-/// The thread polls its sockets before any sleep ends.
-const POLL_PAUSE: Duration = Duration::from_micros(100);
-/// One poll shows at least so many of the sockets that are ready.
-const SOCKETS_PER_POLL: usize = 512;
 
 const TOO_SLOW: Reply = Reply::fixed_error(
     "UNAVAILABLE the pipeline takes longer than its client would wait; earlier commands have run, so send only the refused ones again",
@@ -80,7 +73,6 @@ struct Connection<R, W> {
 
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite,
-    delivery: &impl Delivery,
     unanswered: Vec<u8>,
     waited: Duration,
     session: Session,
@@ -113,33 +105,36 @@ pub async fn serve(
         refusal: TOO_FAR_AHEAD,
         session,
     };
-    let worker = &connection.session.store.worker;
+    let (worker, caller) = (connection.session.store.worker.clone(), connection.session.store.caller.clone());
     if waited >= worker.timeout * 3 / 4
         || worker.has_resumed_after(now.saturating_sub(waited + worker.timeout))
     {
-        Box::pin(connection.look_for_close()).await?;
+        caller.wait().note_hold_up(now + REFILL_TIME);
     }
-    connection.run(delivery).await?;
-    connection.admission.leave();
-    Box::pin(connection.close(delivery)).await
+    let work = async {
+        connection.run().await?;
+        connection.admission.leave();
+        Box::pin(connection.close()).await
+    };
+    tokio::select! {
+        biased;
+        never = ending::watch_for_close(&caller, &worker) => never,
+        outcome = work => outcome,
+    }
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
-    async fn run(&mut self, delivery: &impl Delivery) -> io::Result<()> {
+    async fn run(&mut self) -> io::Result<()> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
             self.make_room().await?;
             if self.session.store.worker.has_resumed_after(self.reviewed_at) {
-                Box::pin(self.review_backlog(false)).await?;
+                Box::pin(self.review_pause()).await?;
             }
             if let Some(stopping_for) = self.session.store.worker.stopping_for() {
                 Box::pin(self.follow_stop(stopping_for)).await?;
             }
-            if (self.output.is_broken || self.intake.input.is_reset)
-                && !self.intake.may_run_on(self.now, || delivery.client_stayed_for())
-            {
-                return Err(io::ErrorKind::ConnectionReset.into());
-            }
+            self.follow_close()?;
             self.refuse_stuck_backlog();
             if !self.pipeline.is_empty() && self.intake.cut_short_if_due() {
                 self.refuse_waiting();
@@ -166,7 +161,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Moves requests into the pipeline. Returns whether it stopped only because it had done enough for one step.
     fn parse(&mut self, is_memory_ample: bool) -> bool {
-        let is_between_pipelines = self.pipeline.is_empty() && !self.output.is_pending();
+        let was_empty = self.pipeline.is_empty();
+        let is_between_pipelines = was_empty && !self.output.is_pending();
         if is_between_pipelines {
             self.written_at = self.now;
         }
@@ -199,6 +195,10 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             if !self.intake.backlog.is_refusing() {
                 self.refusal = TOO_FAR_AHEAD;
             }
+        }
+        if was_empty && !self.pipeline.is_empty() {
+            let Store { caller, worker, .. } = &self.session.store;
+            caller.wait().note_command(self.now, worker.last_stall());
         }
         has_more_than_a_step
     }
@@ -246,6 +246,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let is_memory_ample = worker.budget.is_ample();
         let store = &self.session.store;
         self.now = store.worker.now();
+        store.caller.wait().note_reply(self.now);
         self.waited_for_room = Duration::ZERO;
         self.intake.has_written |= store.turn_wrote.get();
         for done in replies {
@@ -265,8 +266,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {
-            let held_up = store.is_overdue();
-            Box::pin(self.review_backlog(held_up)).await?;
+            store.caller.wait().note_hold_up(self.now + REFILL_TIME);
+            if store.is_overdue() {
+                Box::pin(self.read_backlog(self.intake.input.parsed_bytes)).await?;
+                self.mark_overdue();
+            }
         }
         if self.output.unsent_bytes() >= WRITE_BYTES || self.now > self.written_at + WRITE_DELAY_MAX {
             self.make_room().await?;
@@ -296,7 +300,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if was_short || !(reading || writing) {
             return Ok(());
         }
-        let Store { worker, task, account, .. } = &self.session.store;
+        let Store { worker, task, caller, account, .. } = &self.session.store;
         task.is_busy.set(writing);
         let (has_seen_stop, look_again_at) = (self.stop.is_some(), worker.recently() + LOOK_AGAIN_AFTER);
         // The thread's tick wakes every connection that is busy, and all after a pause or at a stop.
@@ -306,6 +310,13 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };
+        // This is polled only if there is nothing to read.
+        let rest = async {
+            if is_lull {
+                caller.wait().note_idle(worker.recently());
+            }
+            until(must_look_again).await
+        };
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
         let read =
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
@@ -314,7 +325,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             () = self.output.write(), if writing => {}
             read = read => read?,
             () = account.eviction() => {}
-            () = until(must_look_again) => {}
+            () = rest => {}
         }
         fabric::tcp::expect_more();
         self.read_clock().await?;
@@ -324,54 +335,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(())
     }
 
-    /// Between turns. If the thread has just come out of a pause, the client may have left meanwhile.
+    /// Between turns.
     async fn read_clock(&mut self) -> io::Result<()> {
         let worker = &self.session.store.worker;
         self.now = worker.now();
-        if worker.has_resumed_after(self.now.saturating_sub(worker.timeout).min(self.reviewed_at)) {
-            Box::pin(self.look_for_close()).await?;
-        }
-        Ok(())
-    }
-
-    /// A socket shows nothing until the thread has polled it. It may be new, or last polled before a pause.
-    async fn look_for_close(&mut self) -> io::Result<()> {
-        self.session.store.worker.host.sleep(POLL_PAUSE).await;
-        self.review_backlog(false).await
-    }
-
-    /// After a long wait, reads what came meanwhile. All of that, and all that waits in the pipeline, is overdue
-    /// if the connection was `held_up` by a failure or by a pause, or if the client has left. If after a pause the input
-    /// breaks off amid a request, more of what has waited is still on its way.
-    async fn review_backlog(&mut self, held_up: bool) -> io::Result<()> {
-        let worker = &self.session.store.worker;
-        self.now = worker.now();
-        let ends_pause = worker.has_resumed_after(std::mem::replace(&mut self.reviewed_at, self.now));
-        let was_paused = ends_pause || worker.has_resumed_after(self.now.saturating_sub(2 * REFILL_TIME));
-        if ends_pause {
-            for _ in 0..=worker.tasks.count() / SOCKETS_PER_POLL {
-                worker.host.sleep(POLL_PAUSE).await;
-            }
-        }
-        let from_bytes = self.intake.input.parsed_bytes;
-        self.read_backlog(from_bytes).await?;
-        if held_up || ends_pause {
-            self.mark_overdue();
-        }
-        // One wait serves for one pause, or one slow command.
-        let was_full = self.intake.input.received_bytes - from_bytes >= FULL_SOCKET_BYTES_MIN;
-        if was_full && self.now >= self.may_await_close_at {
-            self.await_close(from_bytes).await?;
-        }
-        if self.intake.input.ended || ends_pause {
-            self.mark_overdue();
-        }
-        if was_paused && !self.intake.input.ended {
-            self.intake.shelve();
-            if !self.intake.input.is_between_requests() {
-                self.mark_overdue();
-                self.intake.stay_overdue();
-            }
+        if worker.has_resumed_after(self.now.saturating_sub(2 * REFILL_TIME)) {
+            Box::pin(self.review_pause()).await?;
         }
         Ok(())
     }
@@ -381,39 +350,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         while self.prepare_backlog_read(from_bytes).await?
             && self.intake.input.read().now_or_never().transpose()?.is_some()
         {}
-        Ok(())
-    }
-
-    /// A close comes only after all that the client's side still holds. So this reads on for a moment.
-    async fn await_close(&mut self, from_bytes: u64) -> io::Result<()> {
-        if self.output.is_pending() {
-            self.output.write().now_or_never();
-        }
-        let worker = self.session.store.worker.clone();
-        loop {
-            let began_at = worker.now();
-            let mut in_time_bytes = self.intake.input.received_bytes;
-            let read_on = async {
-                while self.prepare_backlog_read(from_bytes).await? {
-                    self.intake.input.read().await?;
-                    if worker.now() < began_at + REFILL_TIME {
-                        in_time_bytes = self.intake.input.received_bytes;
-                    }
-                }
-                io::Result::Ok(())
-            };
-            worker.host.timeout(REFILL_TIME, read_on).await.transpose()?;
-            worker.host.sleep(POLL_PAUSE).await;
-            self.read_backlog(from_bytes).await?;
-            self.now = worker.now();
-            // Another pause may have used the moment up, or other connections. Then the socket has filled again.
-            if worker.has_resumed_after(began_at) {
-                self.mark_overdue();
-            } else if self.intake.input.received_bytes - in_time_bytes < FULL_SOCKET_BYTES_MIN {
-                break;
-            }
-        }
-        self.may_await_close_at = self.now + worker.timeout / 2;
         Ok(())
     }
 

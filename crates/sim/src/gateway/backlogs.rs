@@ -1,6 +1,6 @@
 //! Pipelines that are longer than a socket holds, so that the rest waits at the client.
 
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 
 use super::{Client, Scene};
 use crate::machine::{Weather, World};
@@ -47,9 +47,8 @@ pub(super) fn on_a_pool(
         adjust(&mut recipe);
         run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, 1).await?;
-            let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
-            scene.threads.borrow()[0].service.accept(1 << 32, String::new(), (), theirs, Vec::new(), ms(0));
-            let mut client = Client(BufReader::new(ours));
+            let mut client =
+                Client::connect(&scene.pool.world, &scene.threads.borrow()[0].service, 1 << 32, SOCKET_BYTES);
             assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
             script(scene, client).await
         })

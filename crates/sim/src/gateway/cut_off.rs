@@ -3,8 +3,6 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use tokio::io::BufReader;
-
 use super::{Client, Thread, start_gateway};
 use crate::machine::{Weather, World};
 use crate::pool::Pool;
@@ -23,10 +21,12 @@ struct Cluster {
 impl Cluster {
     /// The first line of the reply, or a value.
     async fn ask(&self, gateway: usize, command: String) -> String {
-        let (ours, theirs) = tokio::io::duplex(1000);
         let id = self.pool.operator().random();
-        self.gateways[gateway].service.accept(id, String::new(), (), theirs, Vec::new(), ms(0));
-        Client(BufReader::new(ours)).pipeline(&[command]).await.pop().expect("it answers")
+        Client::connect(&self.pool.world, &self.gateways[gateway].service, id, 1000)
+            .pipeline(&[command])
+            .await
+            .pop()
+            .expect("it answers")
     }
 
     /// Reads as a cluster client does. Returns the last answer, and who gave it.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::{join, join_all};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 
 use super::{Client, Thread, start_gateway};
 use crate::machine::{Weather, World};
@@ -71,17 +71,9 @@ impl Cluster {
     }
 
     fn connect(&self, index: usize) -> Option<Client> {
-        let (ours, theirs) = tokio::io::duplex(10_000);
         let id = self.pool.operator().random();
-        self.gateways.borrow()[index].as_ref()?.service.accept(
-            id,
-            format!("machine{}:1", self.machine.get()),
-            (),
-            theirs,
-            Vec::new(),
-            ms(0),
-        );
-        Some(Client(BufReader::new(ours)))
+        let (gateways, peer) = (self.gateways.borrow(), format!("machine{}:1", self.machine.get()));
+        Some(Client::connect_from(peer, &self.pool.world, &gateways[index].as_ref()?.service, id, 10_000))
     }
 
     /// Over a new connection, which tells the gateway nothing of the client's past.

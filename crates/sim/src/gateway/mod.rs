@@ -6,12 +6,14 @@
 mod backlogs;
 mod cut_off;
 mod deadlines;
+mod given_up;
 mod handover;
 mod listings;
 mod order;
 mod overload;
 mod replies;
 mod slow_scripts;
+mod socket;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -20,7 +22,7 @@ use std::rc::Rc;
 use fabric::Host;
 use futures::future::join_all;
 use gateway::{Order, Service};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use self::order::{Fate, Log, Sighting};
 use crate::machine::{Clock, Process, World};
@@ -67,7 +69,7 @@ fn start_gateway(pool: &Pool, index: usize, threads: usize, cluster_port: Option
 }
 
 /// A client's end of a connection.
-struct Client(BufReader<DuplexStream>);
+struct Client(BufReader<socket::Socket>);
 
 impl Client {
     /// Returns as many replies as came before the connection broke. A bulk string is given without its header.
@@ -134,10 +136,9 @@ impl Scene {
         let dice = &self.pool.world.dice;
         let service = self.threads.borrow()[thread].service.clone();
         // A small buffer cuts requests and replies at any byte.
-        let (ours, theirs) = tokio::io::duplex(dice.pick(&[7, 100, 10_000]));
+        let bytes = dice.pick(&[7, 100, 10_000]);
         self.connections_made.update(|count| count + 1);
-        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new(), ms(0));
-        Client(BufReader::new(ours))
+        Client::connect(&self.pool.world, &service, self.connections_made.get(), bytes)
     }
 
     /// Sends random pipelines until the storm ends. Only one client may be the `writer`.

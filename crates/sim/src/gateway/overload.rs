@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fabric::wire::Verb;
 use futures::future::join_all;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 
 use super::backlogs::{SOCKET_BYTES, play_on_seeds, play_with};
 use super::{Client, Scene};
@@ -42,11 +42,9 @@ fn reads(client: usize, count: usize) -> Vec<String> {
 
 impl Scene {
     pub(super) fn dial(&self) -> Client {
-        let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
         self.connections_made.update(|count| count + 1);
         let service = self.threads.borrow()[0].service.clone();
-        service.accept(self.connections_made.get(), String::new(), (), theirs, Vec::new(), ms(0));
-        Client(BufReader::new(ours))
+        Client::connect(&self.pool.world, &service, self.connections_made.get(), SOCKET_BYTES)
     }
 
     async fn on_a_slow_core<T>(&self, clients: impl Future<Output = T>) -> T {

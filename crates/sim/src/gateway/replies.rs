@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gateway::{Order, Service};
 use testkit::redis::encode;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 
 use super::backlogs::{SOCKET_BYTES, on_a_pool, play, play_with};
 use super::{Client, Scene};
@@ -110,9 +110,8 @@ fn a_long_fold_answers_as_it_goes_when_only_keys_keep_their_order() {
             Rc::new(Service::standalone(&hosts, &scene.pool.recipe.client, Order::Key, None).remove(0));
         let (running, addresses) = (service.clone(), scene.pool.addresses());
         hosts[0].spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
-        let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
-        service.accept(1, String::new(), (), theirs, Vec::new(), ms(0));
-        send_a_long_fold(scene, Client(BufReader::new(ours))).await
+        let client = Client::connect(&scene.pool.world, &service, 1, SOCKET_BYTES);
+        send_a_long_fold(scene, client).await
     });
 }
 
@@ -293,11 +292,8 @@ fn nobody_waits_long_for_memory() {
     play(async |scene, mut hoarder| {
         let (world, value) = (&scene.pool.world, "v".repeat(1_000_000));
         let set_many = |count| encode(&[&["MSET"][..], &["k", &value].repeat(count)].concat());
-        let [mut large, mut small] = [1, 2].map(|id| {
-            let (ours, theirs) = tokio::io::duplex(SOCKET_BYTES);
-            scene.threads.borrow()[0].service.accept(id, String::new(), (), theirs, Vec::new(), ms(0));
-            Client(BufReader::new(ours))
-        });
+        let [mut large, mut small] =
+            [1, 2].map(|id| Client::connect(world, &scene.threads.borrow()[0].service, id, SOCKET_BYTES));
         let began_at = world.now();
         scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(began_at + ms(5000)));
         hoarder.send(&set_many(8)).await?;

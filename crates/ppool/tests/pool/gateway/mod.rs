@@ -7,6 +7,7 @@ mod deadlines;
 pub mod differential;
 mod endings;
 mod epochs;
+mod given_up;
 mod guesses;
 mod helper_processes;
 mod hostile;
