@@ -60,6 +60,13 @@ pub struct Args {
     // it for pipelines of unrelated requests (journal/pipelines.md).
     #[arg(long, value_enum, default_value_t = Order::Strict)]
     pub order: Order,
+    /// Let the pipelines of clients whose library is not known take as long as they need. Only if none of them sends a
+    /// pipeline again after a timeout
+    // Gain: a bulk load of any length, as by `redis-cli --pipe`, is not refused. Off, because a client that gives all
+    // replies one timeout would then send its pipeline again, and have it applied twice (journal/patience.md). Turn it
+    // on for a gateway that serves bulk loads, or clients that cannot send CLIENT PATIENT ON.
+    #[arg(long)]
+    pub patient: bool,
     /// Serve Prometheus metrics on this port or address
     // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
     // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.

@@ -86,6 +86,8 @@ pub struct Backlog {
     /// Where the first command begins in the first chunk.
     start: usize,
     count: usize,
+    /// How many it has ever packed.
+    pub packed_count: u64,
     /// How many of the first commands are overdue.
     overdue_count: usize,
     /// These come after all that is packed.
@@ -95,7 +97,7 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(memory: Arc<BacklogMemory>) -> Backlog {
         let (chunks, refused) = Default::default();
-        Backlog { memory, chunks, start: 0, count: 0, overdue_count: 0, refused }
+        Backlog { memory, chunks, start: 0, count: 0, packed_count: 0, overdue_count: 0, refused }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,6 +126,11 @@ impl Backlog {
     /// Whether others have since come for room that it holds.
     pub fn is_beyond_share(&self) -> bool {
         self.count > 0 && self.held_bytes() > self.limit_bytes() + CHUNK_BYTES
+    }
+
+    /// How many of those that it has packed have left it.
+    pub fn taken_count(&self) -> u64 {
+        self.packed_count - self.count as u64
     }
 
     /// Those that are refused count too.
@@ -169,6 +176,7 @@ impl Backlog {
             self.write(word);
         }
         self.count += 1;
+        self.packed_count += 1;
         self.overdue_count += usize::from(overdue);
     }
 

@@ -4,6 +4,7 @@
 //! So at each tick of its thread a busy connection moves some of what its socket holds to its [`Backlog`]. A long
 //! pipeline is read only as fast as its client needs: if it runs faster than that, its length has no limit.
 //! A client that gives the whole send one timeout needs all of it read soon, so what finds no room is then refused.
+//! One that gives all replies one timeout needs them soon, so what has waited for too long is refused.
 
 use std::io;
 use std::rc::Rc;
@@ -13,10 +14,11 @@ use fabric::Time;
 use futures::FutureExt;
 use tokio::io::AsyncRead;
 
+use crate::arrivals::Arrivals;
 use crate::backlog::{Backlog, Refused, Sent};
 use crate::budget::{Account, RESERVE_BYTES};
 use crate::input::Input;
-use crate::library::Library;
+use crate::library::{Habits, ends_pipe};
 use crate::store::Store;
 use crate::task::Task;
 use crate::worker::Worker;
@@ -27,10 +29,9 @@ pub const SOCKETS_BYTES_MAX: u64 = 16 << 20;
 const EAGER_BYTES_MAX: usize = 32 << 20;
 /// A blocked send goes on when a third of its socket is free, which is at most 1.4 MiB on Linux. redis-py waits 5 s.
 const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
-/// `redis.asyncio` gives a whole pipeline those 5 s.
-const SEND_WAIT_MAX: Duration = Duration::from_millis(1500);
-/// So much of go-redis's timeout is kept for the refusals.
-const REFUSALS_TIME: Duration = Duration::from_secs(1);
+/// What a slow client needs to read one refusal, and the time that is kept for those anyway.
+const REFUSAL_TIME: Duration = Duration::from_micros(5);
+const REFUSALS_TIME_KEPT: Duration = Duration::from_millis(500);
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
@@ -53,6 +54,14 @@ pub struct Lull {
     follows_write: bool,
 }
 
+/// A command on its way to the pipeline.
+pub struct Taken {
+    pub sent: Sent,
+    pub is_overdue: bool,
+    /// About when it was read.
+    pub came_at: Time,
+}
+
 pub struct Intake<R> {
     pub input: Input<R>,
     pub backlog: Backlog,
@@ -62,9 +71,16 @@ pub struct Intake<R> {
     pub lulls: [Lull; 2],
     /// Since the last lull.
     pub has_written: bool,
-    pub library: Library,
-    /// All commands are refused until the next lull.
-    pub is_cut_short: bool,
+    pub habits: Habits,
+    /// When its bytes were read, and the commands of the backlog.
+    byte_arrivals: Arrivals,
+    backlog_arrivals: Arrivals,
+    /// When it last read ahead.
+    heard_at: Time,
+    /// The last tick that found the client taking none of its replies.
+    stalled_at: Time,
+    /// The end of a `redis-cli --pipe`, behind refused commands. Without its reply that would wait for half a minute.
+    pipe_mark: Option<Taken>,
     /// The first tick since the last lull.
     busy_since: Option<Time>,
     worker: Rc<Worker>,
@@ -83,15 +99,19 @@ pub struct Intake<R> {
 
 impl<R: AsyncRead + Unpin> Intake<R> {
     pub fn new(input: Input<R>, store: &Store) -> Intake<R> {
-        let now = store.worker.now();
+        let (now, shared) = (store.worker.now(), &store.worker.shared);
         Intake {
             input,
             backlog: Backlog::new(store.worker.shared.backlogs.clone()),
             latecomers: None,
             lulls: [Lull { since: now, until: now, ..Lull::default() }; 2],
             has_written: false,
-            library: Library::default(),
-            is_cut_short: false,
+            habits: Habits::new(shared.is_patient, shared.cluster.is_some(), store.worker.timeout),
+            byte_arrivals: Arrivals::default(),
+            backlog_arrivals: Arrivals::default(),
+            heard_at: now,
+            stalled_at: now,
+            pipe_mark: None,
             busy_since: None,
             worker: store.worker.clone(),
             task: store.task.clone(),
@@ -104,30 +124,49 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         }
     }
 
-    /// The next command, and whether it is overdue. Of the input it parses at most `limit_bytes`.
-    pub fn next(&mut self, limit_bytes: usize, authenticated: bool) -> Option<(Sent, bool)> {
-        if self.is_cut_short {
-            self.shelve();
+    /// The next command. Of the input it parses at most `limit_bytes`.
+    pub fn next(&mut self, limit_bytes: usize, authenticated: bool) -> Option<Taken> {
+        if !self.backlog.is_empty() {
+            let (sent, is_overdue) = self.backlog.pop()?;
+            let came_at = self.backlog_arrivals.time_of(self.backlog.taken_count());
+            return Some(Taken { sent, is_overdue, came_at });
         }
-        let is_direct = self.backlog.is_empty() && self.latecomers.is_none();
-        if is_direct { self.parse(limit_bytes, authenticated) } else { self.backlog.pop() }
+        self.pipe_mark
+            .take()
+            .or_else(|| self.latecomers.is_none().then(|| self.parse(limit_bytes, authenticated))?)
     }
 
-    fn parse(&mut self, limit_bytes: usize, authenticated: bool) -> Option<(Sent, bool)> {
+    fn parse(&mut self, limit_bytes: usize, authenticated: bool) -> Option<Taken> {
+        self.byte_arrivals.note(self.input.received_bytes, self.worker.recently());
         let sent = self.input.parse(limit_bytes, authenticated)?;
-        Some((sent, self.input.parsed_bytes <= self.overdue_bytes))
+        sent.iter().for_each(|words| self.habits.note(words));
+        let end = self.input.parsed_bytes;
+        Some(Taken { sent, is_overdue: end <= self.overdue_bytes, came_at: self.byte_arrivals.time_of(end) })
     }
 
     /// Moves every whole command from the input to the backlog, or to the latecomers.
     pub fn shelve(&mut self) {
-        while let Some((sent, overdue)) = self.parse(usize::MAX, true) {
+        while let Some(taken) = self.parse(usize::MAX, true) {
+            // It was not the last after all, and replies keep their order.
+            self.pipe_mark.take().iter().for_each(|mark| self.backlog.refuse(&mark.sent));
             match &mut self.latecomers {
-                Some(latecomers) => latecomers.add(sent.as_deref()),
-                None if self.is_cut_short || self.worker.budget.is_overdrawn() => self.backlog.refuse(&sent),
-                None => self.backlog.push(sent, overdue),
+                Some(latecomers) => latecomers.add(taken.sent.as_deref()),
+                None if self.backlog.is_refusing() && taken.sent.as_deref().is_ok_and(ends_pipe) => {
+                    self.pipe_mark = Some(taken);
+                }
+                None if self.worker.budget.is_overdrawn() => self.backlog.refuse(&taken.sent),
+                None => {
+                    self.backlog.push(taken.sent, taken.is_overdue);
+                    self.backlog_arrivals.note(self.backlog.packed_count, taken.came_at);
+                }
             }
         }
         self.worker.count_backlogs();
+    }
+
+    /// Whether the client has turned out to be `redis-cli --pipe`, when some of its commands were refused already.
+    pub fn has_pipe_ended(&self) -> bool {
+        self.pipe_mark.is_some()
     }
 
     pub fn mark_overdue(&mut self) {
@@ -152,7 +191,6 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     pub fn note_idle(&mut self) {
         (self.wanted_bytes, self.busy_since) = (0, None);
         let received_bytes = self.input.received_bytes;
-        self.is_cut_short = false;
         self.note_caught_up();
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {
             let (now, follows_write) = (self.worker.recently(), self.may_pipeline_have_written());
@@ -175,11 +213,18 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.has_written || (last.follows_write && may_go_on)
     }
 
-    /// Refuses all that is still to come of a pipeline which its client will soon send again. Returns whether that begins now.
-    pub fn cut_short_if_due(&mut self) -> bool {
-        let is_due = matches!(self.library, Library::GoRedis { timeout } if self.busy_for() + REFUSALS_TIME >= timeout)
-            && self.may_pipeline_have_written();
-        is_due && !std::mem::replace(&mut self.is_cut_short, true)
+    /// When a command that `came_at` must have had its turn, lest its client send again what has been applied. The time in
+    /// which the client itself takes no replies does not count.
+    pub fn turn_due_at(&self, came_at: Time) -> Option<Time> {
+        let wait_max = self.habits.reply_wait_max().filter(|_| self.may_pipeline_have_written())?;
+        // While more comes, the client has not begun to wait, and may yet turn out to be `redis-cli --pipe`.
+        let has_all = self.worker.recently() >= self.heard_at + QUIET_TIME;
+        let refusals_time =
+            REFUSAL_TIME.mul_f64(if has_all { self.backlog.command_count() as f64 } else { 0.0 });
+        Some(
+            came_at.max(self.stalled_at)
+                + wait_max.saturating_sub(refusals_time.saturating_sub(REFUSALS_TIME_KEPT)),
+        )
     }
 
     /// About how long ago the commands since the last lull began to come.
@@ -236,7 +281,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             let task = self.task.clone();
             tokio::select! {
                 biased;
-                read = self.read() => read?,
+                read = self.read() => {
+                    read?;
+                    self.heard_at = self.worker.now();
+                    self.byte_arrivals.note(self.input.received_bytes, self.heard_at);
+                }
                 () = task.tick() => {}
             }
         }
@@ -276,16 +325,15 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         // No socket holds so many replies, so this client reads them while it sends. It can wait.
         let reads_along = replies.written_bytes > self.written_before_bytes + SOCKETS_BYTES_MAX;
         self.busy_since.get_or_insert(now);
-        let may_time_send = match self.library {
-            Library::RedisPy | Library::GoRedis { .. } => true,
-            Library::Other => !reads_along,
-            Library::Node | Library::Patient => false,
-        };
-        let cannot_wait = is_stalled || (may_time_send && self.busy_for() >= SEND_WAIT_MAX);
+        if is_stalled {
+            self.stalled_at = now;
+        }
+        let send_wait_max = self.habits.send_wait_max(self.may_pipeline_have_written(), reads_along);
+        let cannot_wait = is_stalled || send_wait_max.is_some_and(|limit| self.busy_for() >= limit);
         let keeps_nothing = self.backlog.is_refusing() || self.latecomers.is_some() || self.input.ended;
         self.wanted_bytes = if cannot_wait || keeps_nothing {
             u64::MAX
-        } else if reads_along && held_bytes > limit_bytes / 2 {
+        } else if (reads_along || self.habits.sends_patiently()) && held_bytes > limit_bytes / 2 {
             0
         } else {
             let eager_bytes = EAGER_BYTES_MAX.min(limit_bytes / 4).saturating_sub(held_bytes);

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `listener`, `lobby`, `socket` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
 //! | `service` | One thread: joins the pool, and serves the byte streams that it is handed. |
-//! | `connection`, `intake`, `input`, `output` | One client's bytes. |
+//! | `connection`, `intake`, `input`, `arrivals`, `output` | One client's bytes. |
 //! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
 //! | `dispatch`, `transaction`, `script_command`, `execute` | How commands become calls. |
 //! | `slow_lane`, `helper_job` | Scripts that are too slow for a thread that serves. |
@@ -22,6 +22,7 @@
 
 mod activity;
 mod args;
+mod arrivals;
 mod backlog;
 mod budget;
 mod caller;

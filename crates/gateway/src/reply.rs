@@ -91,6 +91,10 @@ impl Reply {
         Reply::Bulk(text.into())
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE"))
+    }
+
     pub fn is_unavailable_or_unknown(&self) -> bool {
         matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE") || text.starts_with("UNKNOWN"))
     }

@@ -60,6 +60,7 @@ pub struct Shared {
     pub password: Option<String>,
     pub guesses: Guesses,
     pub allow_flush: bool,
+    pub is_patient: bool,
     pub order: Order,
     pub port: u16,
     pub clients_max: usize,

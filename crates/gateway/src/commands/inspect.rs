@@ -7,6 +7,7 @@ use super::local::client_name;
 use super::name_at;
 use super::subcommand::bad_subcommand;
 use crate::activity::{Client, SlowCommand};
+use crate::library::parse_switch;
 use crate::reply::{Answer, Reply, integer};
 use crate::session::Session;
 use crate::words::lowercase;
@@ -26,15 +27,19 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             own.set_name(client_name(name)?);
             Ok(Reply::OK)
         }
+        // The connection has heeded these two as they arrived.
         (b"setinfo", [_, _]) => Ok(Reply::OK),
+        (b"patient", [switch]) => parse_switch(switch).map(|_| Reply::OK).ok_or(Reply::SYNTAX),
         (b"info", []) => Ok(Reply::Text(describe_client(own, now))),
         (b"list", []) => {
             let clients = session.shared().activity.clients.list();
             Ok(Reply::Text(clients.iter().map(|client| describe_client(client, now)).collect()))
         }
-        _ => {
-            Err(bad_subcommand("client", &words[1], &["id", "getname", "setname", "setinfo", "info", "list"]))
-        }
+        _ => Err(bad_subcommand(
+            "client",
+            &words[1],
+            &["id", "getname", "setname", "setinfo", "patient", "info", "list"],
+        )),
     }
 }
 

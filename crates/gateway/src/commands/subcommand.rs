@@ -15,7 +15,18 @@ pub fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply
 
 /// Each subcommand that there is, with its [arity](super::Command::arity) in Redis.
 const ARITIES: [(&str, &[(&str, i64)]); 8] = [
-    ("client", &[("id", 2), ("getname", 2), ("setname", 3), ("setinfo", 4), ("info", 2), ("list", -2)]),
+    (
+        "client",
+        &[
+            ("id", 2),
+            ("getname", 2),
+            ("setname", 3),
+            ("setinfo", 4),
+            ("patient", 3),
+            ("info", 2),
+            ("list", -2),
+        ],
+    ),
     ("cluster", &[("slots", 2), ("shards", 2), ("nodes", 2), ("info", 2), ("myid", 2), ("keyslot", 3)]),
     ("command", &[("count", 2), ("list", -2), ("docs", -2), ("info", -2)]),
     ("config", &[("get", -3), ("set", -4)]),

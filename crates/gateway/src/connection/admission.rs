@@ -142,8 +142,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             self.intake.input.end();
         }
         self.admission = Admission::default();
-        self.refusal = OVERLOADED;
-        self.intake.backlog.refuse_all(self.pipeline.refuse_after(0));
-        self.intake.shelve();
+        self.refuse_rest(OVERLOADED);
     }
 }

@@ -110,7 +110,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let is_one_piece = input.received_bytes - stop.pipeline_from_bytes <= ONE_PIECE_BYTES;
         let is_new_request = has_more_come && is_one_piece && input.is_between_requests();
         let has_only_read = !self.pipeline.has_had_write && self.intake.backlog.is_empty();
-        let may_be_sent_again = is_new_request || has_only_read || self.intake.library == Library::Node;
+        let may_be_sent_again =
+            is_new_request || has_only_read || self.intake.habits.library == Library::Node;
         let is_quiet = now >= stop.heard_at + QUIET_TIME && input.is_between_requests();
         if may_be_sent_again || is_quiet || input.ended || stopping_for >= LISTEN_MAX {
             let latecomers = self.intake.latecomers.take().filter(|_| !may_be_sent_again);

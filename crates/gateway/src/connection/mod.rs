@@ -27,8 +27,7 @@ use crate::cluster::Redirector;
 use crate::commands::Request;
 use crate::door;
 use crate::input::{Input, PARSE_BYTES_MAX};
-use crate::intake::{Intake, Replies, SOCKETS_BYTES_MAX};
-use crate::library::Library;
+use crate::intake::{Intake, Replies, SOCKETS_BYTES_MAX, Taken};
 use crate::output::{Output, WRITE_BYTES};
 use crate::pipeline::{Pipeline, TOO_FAR_AHEAD};
 use crate::reply::Reply;
@@ -45,8 +44,12 @@ const SHORT_UNSENT_BYTES_MAX: usize = RESERVE_BYTES / 8;
 /// A connection that is stopping, or whose replies wait, goes round its loop at the first tick after this long.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
+// These are short, for there may be millions.
 const TOO_SLOW: Reply = Reply::fixed_error(
-    "UNAVAILABLE the pipeline takes longer than its client would wait; earlier commands have run, so send only the refused ones again",
+    "UNAVAILABLE the pipeline takes too long; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
+);
+const TOO_LONG: Reply = Reply::fixed_error(
+    "UNAVAILABLE the pipeline is longer than this gateway can hold; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
 );
 
 struct Connection<R, W> {
@@ -67,8 +70,8 @@ struct Connection<R, W> {
     waited_for_room: Duration,
     stop: Option<Stop>,
     admission: Admission,
-    /// What the commands that are being refused by count are told.
-    refusal: Reply,
+    /// What the commands that are being refused by count are told, unless they have found no room.
+    refusal: Option<Reply>,
 }
 
 pub async fn serve(
@@ -102,7 +105,7 @@ pub async fn serve(
         waited_for_room: Duration::ZERO,
         stop: None,
         admission: Admission::after(waited_at_door),
-        refusal: TOO_FAR_AHEAD,
+        refusal: None,
         session,
     };
     let (worker, caller) = (connection.session.store.worker.clone(), connection.session.store.caller.clone());
@@ -136,8 +139,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             }
             self.follow_close()?;
             self.refuse_stuck_backlog();
-            if !self.pipeline.is_empty() && self.intake.cut_short_if_due() {
-                self.refuse_waiting();
+            if self.turn_due_at().is_some_and(|due_at| self.now >= due_at) {
+                self.refuse_rest(TOO_SLOW);
             }
             let is_memory_ample = self.session.store.worker.budget.is_ample();
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
@@ -176,24 +179,30 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let parses_ahead = authenticated && self.would_pass_gate();
         while self.pipeline.free_places(is_memory_ample) > 0 && (parses_ahead || self.pipeline.is_empty()) {
             let limit_bytes = step_end.saturating_sub(self.intake.input.parsed_bytes) as usize;
-            let Some((sent, overdue)) = self.intake.next(limit_bytes, authenticated) else { break };
+            let Some(Taken { sent, is_overdue, came_at }) = self.intake.next(limit_bytes, authenticated)
+            else {
+                break;
+            };
             let request = sent.and_then(Request::new);
             let request =
                 if authenticated { request.and_then(|request| self.route(request)) } else { request };
-            self.pipeline.push(request, self.now, overdue);
+            self.pipeline.push(request, self.now, came_at, is_overdue);
         }
         if self.pipeline.is_empty()
             && let Some(refused) =
                 self.intake.backlog.pop_refused(self.pipeline.free_places(is_memory_ample) as u64)
         {
-            let error = match self.stop {
-                Some(_) => &Reply::STOPPING,
-                None if self.intake.is_cut_short => &TOO_SLOW,
-                None => &self.refusal,
+            let error = match &self.refusal {
+                _ if self.stop.is_some() => &Reply::STOPPING,
+                Some(refusal) => refusal,
+                None if self.intake.habits.reply_wait_max().is_some() || self.intake.has_pipe_ended() => {
+                    &TOO_LONG
+                }
+                None => &TOO_FAR_AHEAD,
             };
             self.pipeline.push_refused(refused, error, self.now);
             if !self.intake.backlog.is_refusing() {
-                self.refusal = TOO_FAR_AHEAD;
+                self.refusal = None;
             }
         }
         if was_empty && !self.pipeline.is_empty() {
@@ -203,14 +212,21 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         has_more_than_a_step
     }
 
+    fn turn_due_at(&self) -> Option<Time> {
+        self.intake.turn_due_at(self.pipeline.waiting_since()?)
+    }
+
+    /// Refuses all that has come and has not begun, and what follows until those refusals have had their turn.
+    fn refuse_rest(&mut self, refusal: Reply) {
+        self.intake.backlog.refuse_all(self.pipeline.refuse_after(0));
+        self.intake.shelve();
+        self.refusal = self.intake.backlog.is_refusing().then_some(refusal);
+    }
+
     /// Replaces a command that belongs to another gateway by the error that says so.
     fn route(&mut self, request: Request) -> Result<Request, Reply> {
         let Some(writes) = request.writes() else {
             self.redirector.note(request.command.name);
-            if request.command.name == "client" {
-                self.intake.library =
-                    self.intake.library.named_by(&request.words).unwrap_or(self.intake.library);
-            }
             return Ok(request);
         };
         let moved =
@@ -227,10 +243,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.session.store.task.is_busy.set(true);
         let was_overdue = self.pipeline.overdue_since();
         self.session.store.begin_turn(self.now, std::mem::take(&mut self.admission.waited), was_overdue);
-        self.session
-            .store
-            .is_hurried
-            .set(self.intake.may_pipeline_have_written() && self.intake.library == Library::RedisPy);
+        let silence_max =
+            self.intake.habits.silence_max().filter(|_| self.intake.may_pipeline_have_written());
+        self.session.store.walk_until.set(silence_max.map(|limit| self.now + limit).or(self.turn_due_at()));
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let worker = self.session.store.worker.clone();
         let write_when_due = async {
@@ -248,8 +263,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.now = store.worker.now();
         store.caller.wait().note_reply(self.now);
         self.waited_for_room = Duration::ZERO;
-        self.intake.has_written |= store.turn_wrote.get();
         for done in replies {
+            self.intake.has_written |= store.turn_wrote.get() && !done.reply.is_unavailable();
             let took = self.now - done.arrived_at;
             let client = self.session.client();
             let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };

@@ -117,6 +117,11 @@ pub struct Args {
     // for test suites. Nothing was measured, and there is no journal entry.
     #[arg(long)]
     allow_flush: bool,
+    /// The gateways' --patient
+    // Long bulk loads are not refused; see gateway/src/args.rs and journal/patience.md. Off, as some clients would then
+    // send a slow pipeline again. Turn it on if yours never do.
+    #[arg(long)]
+    patient: bool,
     /// Give up if the pool does not serve after this long
     // The default is long enough to pre-fault very large regions. A node that exits is noticed at once.
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_seconds)]

@@ -291,6 +291,7 @@ impl Planner<'_> {
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
             node.argv.extend(args.cluster.then(|| "--cluster".into()));
             node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
+            node.argv.extend(args.patient.then(|| "--patient".into()));
             nodes.push(node);
         }
         Ok(nodes)

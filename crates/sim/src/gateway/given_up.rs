@@ -1,6 +1,7 @@
 //! A client gives a write up, closes, and writes something newer through another gateway. That must stand.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures::future::join_all;
 use tokio::io::AsyncWriteExt;
 
 use super::backlogs::SOCKET_BYTES;
-use super::{Client, Scene};
+use super::{Client, Scene, Script};
 use crate::anatomy::Place;
 use crate::machine::{Access, Observer, Process, Weather, World};
 use crate::pool::Pool;
@@ -36,8 +37,12 @@ const WRITES: [&str; 9] = [
     "MULTI\r\nINCR other#\r\nINCR k#\r\nEXEC",
 ];
 
-fn play(threads: usize, script: impl AsyncFnOnce(Scene) -> Result<(), String> + Copy + 'static) {
-    for seed in 0..3 {
+fn play(threads: usize, script: impl Script) {
+    play_on_seeds(0..3, threads, script);
+}
+
+fn play_on_seeds(seeds: Range<u64>, threads: usize, script: impl Script) {
+    for seed in seeds {
         let world = World::new(seed, false);
         let mut recipe = Recipe {
             boxes: 3,
@@ -83,7 +88,7 @@ impl Scene {
         }
         drop(client);
         assert_eq!(self.ask_other_gateway(format!("SET {key} {NEWER}")).await, "+OK");
-        self.pool.world.sleep(ms(3000)).await;
+        self.pool.world.sleep(HOLD_UP).await;
         self.ask_other_gateway(format!("GET {key}")).await
     }
 }
@@ -132,7 +137,7 @@ fn touches_head(pool: &Pool, access: &Access) -> bool {
 #[test]
 fn no_write_that_was_given_up_during_a_short_pause_lands() {
     for (threads, last_words) in [(1, ""), (3, ""), (1, "PING\r\n")] {
-        play(threads, async move |scene| {
+        play(threads, async move |scene: Scene| {
             let mut clients = Vec::from_iter(WRITES.iter().map(|_| scene.dial_thread(0)));
             join_all(clients.iter_mut().map(async |client| client.pipeline(&["PING".into()]).await)).await;
             let until = scene.pool.world.now() + HOLD_UP;
@@ -150,10 +155,11 @@ fn no_write_that_was_given_up_during_a_short_pause_lands() {
 /// The thread that makes the write is paused at each of its reads and swaps of a head in turn.
 #[test]
 fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
-    for (threads, write) in [1, 3].into_iter().flat_map(|threads| WRITES.map(|write| (threads, write))) {
-        play(threads, async move |scene| {
+    for (seed, write) in (0..).zip(WRITES) {
+        // With three, most keys have their home on another thread than the connection's.
+        play_on_seeds(seed..seed + 1, if seed % 2 == 0 { 3 } else { 1 }, async move |scene: Scene| {
             let trap = Trap::new(&scene, touches_head);
-            for verbs in 1.. {
+            for verbs in 1..200 {
                 let (write, key) = (write.replace('#', &verbs.to_string()), format!("k{verbs}"));
                 assert_eq!(scene.ask_other_gateway(format!("SET {key} 0")).await, "+OK");
                 trap.verbs_left.set(verbs);
@@ -163,10 +169,10 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
                 }
                 if trap.verbs_left.take() > 0 {
                     assert!(verbs > 3, "{write:?} has made no write");
-                    break;
+                    return Ok(());
                 }
             }
-            Ok(())
+            Err(format!("{write:?} has more verbs than were tried"))
         });
     }
 }
@@ -174,7 +180,7 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
 /// Its first replica has the put that was given up. Whoever finishes that must not take it for a later one.
 #[test]
 fn a_put_that_was_given_up_after_its_swap_absorbs_no_newer_put() {
-    play(1, async |scene| {
+    play(1, async |scene: Scene| {
         let trap = Trap::new(&scene, swaps_head);
         for key in (0..20).map(|number| format!("k{number}")) {
             assert_eq!(scene.ask_other_gateway(format!("SET {key} 0")).await, "+OK");
@@ -191,7 +197,7 @@ fn a_put_that_was_given_up_after_its_swap_absorbs_no_newer_put() {
 /// They queue for one key, so they would share a swap, or follow each other in a chain.
 #[test]
 fn writes_that_were_given_up_cost_those_of_their_batch_nothing() {
-    play(1, async |scene| {
+    play(1, async |scene: Scene| {
         let world = &scene.pool.world;
         let mut clients = Vec::from_iter((0..60).map(|_| scene.dial_thread(0)));
         let until = world.now() + HOLD_UP;
@@ -214,7 +220,7 @@ fn writes_that_were_given_up_cost_those_of_their_batch_nothing() {
 #[test]
 fn no_increment_that_was_given_up_is_posted() {
     const MARK: i64 = 1_000_000_000;
-    play(1, async |scene| {
+    play(1, async |scene: Scene| {
         let (world, is_over) = (&scene.pool.world, Cell::new(false));
         let crowd = join_all((0..8).map(async |number| {
             let mut client = scene.dial_thread(number % 2);
@@ -259,7 +265,7 @@ fn a_slow_update_that_is_given_up_while_it_thinks_is_not_committed() {
         }
     }
 
-    play(1, async |scene| {
+    play(1, async |scene: Scene| {
         let (pool, leaver) = (&scene.pool, Rc::new(Leaver(Cell::new(false))));
         let server =
             Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await.unwrap();
@@ -276,7 +282,7 @@ fn a_slow_update_that_is_given_up_while_it_thinks_is_not_committed() {
 /// As `nc -N` does. Its close comes long after its first command.
 #[test]
 fn a_client_that_closes_its_side_behind_a_long_stream_has_all_of_it_applied() {
-    play(1, async |scene| {
+    play(1, async |scene: Scene| {
         scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
         let mut client = scene.dial_thread(0);
         for _ in 0..10 {

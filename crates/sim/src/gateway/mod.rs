@@ -11,6 +11,7 @@ mod handover;
 mod listings;
 mod order;
 mod overload;
+mod patience;
 mod replies;
 mod slow_scripts;
 mod socket;

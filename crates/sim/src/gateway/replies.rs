@@ -17,22 +17,22 @@ use crate::scenarios::{KnownIssue, with_known_issue};
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Client {
-    async fn send(&mut self, text: &str) -> Result<(), String> {
+    pub(super) async fn send(&mut self, text: &str) -> Result<(), String> {
         self.0.write_all(text.as_bytes()).await.map_err(|error| format!("a send has failed: {error}"))
     }
 }
 
 impl Scene {
-    fn delay_frames(&self, delay: Duration) {
+    pub(super) fn delay_frames(&self, delay: Duration) {
         self.pool.network.set_weather(Weather { delay, ..Weather::CALM });
     }
 
-    fn stop_gateway(&self) {
+    pub(super) fn stop_gateway(&self) {
         self.threads.borrow()[0].service.stop();
     }
 
     /// Reads as a stock client does.
-    async fn replies(&self, client: &mut Client, count: usize) -> Result<Vec<String>, String> {
+    pub(super) async fn replies(&self, client: &mut Client, count: usize) -> Result<Vec<String>, String> {
         let mut replies = Vec::new();
         for index in 0..count {
             let reply = self.pool.operator().timeout(CLIENT_TIMEOUT, client.reply()).await;
@@ -43,7 +43,7 @@ impl Scene {
     }
 
     /// Requires that the counters `a` and `b` have counted just those `replies` that were not refusals.
-    async fn require_counted(&self, replies: &[String]) -> Result<(), String> {
+    pub(super) async fn require_counted(&self, replies: &[String]) -> Result<(), String> {
         let (done, refused): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.starts_with(':'));
         assert!(refused.iter().all(|reply| reply.starts_with("-UNAVAILABLE")), "{refused:?}");
         let counts = self.connect_to(1).pipeline(&["INCRBY a 0".into(), "INCRBY b 0".into()]).await;
@@ -337,6 +337,19 @@ fn a_long_walk_behind_a_write_ends_before_redis_py_gives_up() {
         )?;
         let alone = client.pipeline(&["DBSIZE".into()]).await;
         require(alone == [":1"], format!("{alone:?}"))
+    });
+}
+
+#[test]
+fn a_long_walk_behind_a_write_ends_before_a_client_that_is_not_known_gives_up() {
+    play_with(with_large_index, async |scene, mut client| {
+        client.send("SET k 1\r\nDBSIZE\r\n").await?;
+        let mut other = scene.connect_to(1);
+        while other.pipeline(&["GET k".into()]).await == ["0"] {}
+        scene.delay_frames(ms(100));
+        let replies = scene.pool.operator().timeout(ms(3000), scene.replies(&mut client, 2)).await;
+        let replies = replies.ok_or("it would have sent all again")??;
+        require(replies[1].starts_with("-UNAVAILABLE walking"), format!("{replies:?}"))
     });
 }
 

@@ -153,6 +153,8 @@ async fn dial(address: &str, readonly: bool) -> Result<TcpStream> {
         if let Ok(password) = std::env::var("REDISCLI_AUTH") {
             expect_ok(&mut socket, &[b"AUTH", password.as_bytes()]).await?;
         }
+        // It never sends a command again. Redis does not know this one, and needs it not.
+        call(&mut socket, &[b"CLIENT", b"PATIENT", b"ON"]).await?;
         expect_ok(&mut socket, &[if readonly { b"READONLY" } else { b"PING" }]).await?;
         Ok(socket)
     };
@@ -160,6 +162,12 @@ async fn dial(address: &str, readonly: bool) -> Result<TcpStream> {
 }
 
 async fn expect_ok(socket: &mut TcpStream, words: &[&[u8]]) -> Result<()> {
+    let reply = call(socket, words).await?;
+    ensure!(reply == Reply::Ok, "it answered {reply:?}; a password goes in REDISCLI_AUTH");
+    Ok(())
+}
+
+async fn call(socket: &mut TcpStream, words: &[&[u8]]) -> Result<Reply> {
     let mut bytes = Vec::new();
     encode(&mut bytes, words);
     socket.write_all(&bytes).await?;
@@ -167,8 +175,7 @@ async fn expect_ok(socket: &mut TcpStream, words: &[&[u8]]) -> Result<()> {
     loop {
         ensure!(socket.read_buf(&mut bytes).await? > 0, "it closed the connection");
         if let Some((reply, _)) = parse(&bytes)? {
-            ensure!(reply == Reply::Ok, "it answered {reply:?}; a password goes in REDISCLI_AUTH");
-            return Ok(());
+            return Ok(reply);
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
-use super::{Wire, installed, port};
-use crate::common::{Pool, eventually, succeeds};
+use super::{Wire, encode, installed, port};
+use crate::common::{Pool, eventually, finish, succeeds};
 
 pub const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
 const TICKET_SALE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/ticket_sale.py");
@@ -26,6 +27,46 @@ fn redis_cli_and_redis_benchmark() {
         assert!(!report.contains("WARNING"), "{report}");
     }
     assert_eq!(shell("redis-cli -p $PORT get counter:__rand_int__"), "4000\n");
+}
+
+/// The boxes are frozen amid the load, so it outgrows the backlog.
+#[test]
+fn a_bulk_load_by_redis_cli_loads_every_key_or_names_the_cure() {
+    const KEYS: usize = 2000;
+    let Some(_) = installed("redis-cli", &["redis-cli", "--version"]) else { return };
+    for (flags, first, is_whole) in
+        [(&[][..], "PING", false), (&["--patient"], "PING", true), (&[], "CLIENT PATIENT ON", true)]
+    {
+        let mut pool = Pool::start(&["--gateways", "0"]);
+        // 3 MiB of backlog.
+        let address = super::spawn_gateway(
+            &mut pool,
+            &[flags, &["--memory-mib", "16", "--timeout-ms", "60000"]].concat(),
+        );
+        let value = "v".repeat(4000);
+        let load = String::from_iter((0..KEYS).map(|key| encode(&["SET", &format!("k{key}"), &value])));
+        std::fs::write(pool.path("load"), format!("{first}\r\n{load}")).unwrap();
+        let mut wire = Wire::connect(&address);
+        wire.expect("DBSIZE => :0");
+        pool.freeze("box0");
+        pool.freeze("box1");
+        let mut cli = Command::new("sh");
+        cli.args(["-c", &format!("redis-cli -p {} --pipe < {}", port(&address), pool.path("load"))]);
+        let output = thread::scope(|scope| {
+            let loading = scope.spawn(|| finish(&mut cli));
+            thread::sleep(Duration::from_secs(4));
+            pool.thaw("box0");
+            pool.thaw("box1");
+            loading.join().unwrap()
+        });
+        let (report, errors) =
+            (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        assert!(report.contains("Last reply received"), "{report} {errors:.500}");
+        assert!(errors.lines().all(|error| error.contains("--patient")), "{errors:.500}");
+        assert!(errors.is_empty() || !is_whole, "{errors:.500}");
+        assert_eq!(output.status.success(), errors.is_empty());
+        wire.expect(&format!("DBSIZE => :{}", KEYS - errors.lines().count()));
+    }
 }
 
 fn run_script(client: &str, probe: &[&str], script: &str) {

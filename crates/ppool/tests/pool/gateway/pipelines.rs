@@ -154,9 +154,7 @@ fn a_client_of_any_library_may_time_its_whole_send() {
     send_far_ahead("CLIENT SETINFO LIB-NAME some-library");
 }
 
-/// See docs/known-issues.md. It looks like `redis-cli --pipe`, which must be made to wait.
 #[test]
-#[should_panic(expected = "the client is kept from sending")]
 fn a_client_that_names_no_library_may_time_its_whole_send() {
     send_far_ahead("PING");
 }
