@@ -1,4 +1,4 @@
-//! How long a client waits before it sends its commands again, by the library that it names.
+//! What a client does when it gets no reply in time, or a refusal, by the library that it names.
 //!
 //! One that is not known may give all replies of a pipeline one timeout, and then send the whole again. So its pipeline
 //! is refused in time, unless it asks for patience. `journal/patience.md` has what each library does.
@@ -51,11 +51,15 @@ impl Library {
     }
 }
 
-/// What a connection knows of its client's patience.
+/// What a connection knows of its client, from the commands that have come.
 pub struct Habits {
     pub library: Library,
     /// By `CLIENT PATIENT ON`, or by the gateway's `--patient`.
     asks_for_patience: bool,
+    /// Its last WATCH has not been followed by an EXEC, or by anything else that ends it.
+    pub is_watching: bool,
+    /// Its last command takes a cursor.
+    is_scanning: bool,
     is_in_cluster: bool,
     /// The deadline of one call. A client of this gateway must allow for that.
     timeout: Duration,
@@ -63,12 +67,23 @@ pub struct Habits {
 
 impl Habits {
     pub fn new(asks_for_patience: bool, is_in_cluster: bool, timeout: Duration) -> Habits {
-        Habits { library: Library::Unnamed, asks_for_patience, is_in_cluster, timeout }
+        Habits {
+            library: Library::Unnamed,
+            asks_for_patience,
+            is_watching: false,
+            is_scanning: false,
+            is_in_cluster,
+            timeout,
+        }
     }
 
     /// Learns from a command as it arrives, which may be long before its turn.
     pub fn note(&mut self, words: &[Bytes]) {
         let is = |word: &Bytes, name: &str| word.eq_ignore_ascii_case(name.as_bytes());
+        let is_any = |names: &[&str]| names.iter().any(|name| is(&words[0], name));
+        self.is_scanning = is_any(&["scan", "hscan", "sscan", "zscan"]);
+        self.is_watching =
+            is(&words[0], "watch") || (self.is_watching && !is_any(&["exec", "discard", "unwatch", "reset"]));
         match words {
             [client, setinfo, attribute, name]
                 if is(client, "client") && is(setinfo, "setinfo") && is(attribute, "lib-name") =>
@@ -119,6 +134,20 @@ impl Habits {
     /// Whether its send may stay blocked for as long as its commands run.
     pub fn sends_patiently(&self) -> bool {
         self.asks_for_patience && !matches!(self.library, Library::RedisPy | Library::Ruby)
+    }
+}
+
+/// What phpredis needs if its only command is refused. It gives no name, so all such clients get this.
+impl Habits {
+    /// It leaves the error of a scan unread, and from then on gives each call the reply before its own. A new connection
+    /// ends that.
+    pub fn must_reconnect_after_refusal(&self) -> bool {
+        self.library == Library::Unnamed && self.is_scanning && !self.is_watching
+    }
+
+    /// Its cluster client shows any error but `CLUSTERDOWN` as an absent key.
+    pub fn needs_cluster_down(&self) -> bool {
+        self.library == Library::Unnamed && self.is_in_cluster
     }
 }
 

@@ -105,6 +105,12 @@ impl Reply {
         Reply::error(format!("UNKNOWN some keys may have been changed, but one part failed: {cause}"))
     }
 
+    /// The same refusal, under the first word that Redis Cluster has for it.
+    pub fn as_cluster_down(&self) -> Reply {
+        let Reply::Error(text) = self else { return self.clone() };
+        Reply::error(text.replacen("UNAVAILABLE", "CLUSTERDOWN", 1))
+    }
+
     /// What an EXEC answers that is itself refused with this error.
     pub fn of_exec(self) -> Reply {
         let Reply::Error(cause) = self else { return self };

@@ -4,6 +4,8 @@
 //! later are **latecomers**, and never run. If they are a new request it is kinder to leave them unanswered, for their
 //! client then takes them to another gateway by itself. But they may be the rest of a pipeline, which would then be sent
 //! again whole. In that case the connection listens until no more come, and refuses each.
+//!
+//! A connection that watches keys is served until its EXEC has come. ioredis would send that on a new one, unguarded.
 
 use std::io;
 use std::time::Duration;
@@ -70,15 +72,18 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     /// Comes before each step while the gateway is stopping.
     pub(super) async fn follow_stop(&mut self, stopping_for: Duration) -> io::Result<()> {
-        let mut stop = match self.stop {
-            Some(stop) => stop,
-            None => self.begin_stop().await?,
-        };
+        if self.stop.is_none() {
+            self.read_backlog(self.intake.input.parsed_bytes).await?;
+            self.intake.shelve();
+            if self.intake.habits.is_watching && self.has_time_to_work(stopping_for) {
+                return Ok(());
+            }
+        }
+        let mut stop = self.stop.unwrap_or_else(|| self.begin_stop());
         if self.intake.latecomers.is_some() {
             self.listen(&mut stop, stopping_for).await?;
         }
-        let refusals_time = REFUSAL_TIME.mul_f64(self.intake.backlog.command_count() as f64);
-        if !stop.has_refused && stopping_for + refusals_time >= WORK_AFTER_STOP_MAX {
+        if !stop.has_refused && !self.has_time_to_work(stopping_for) {
             stop.has_refused = true;
             self.refuse_waiting();
         }
@@ -86,16 +91,18 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(())
     }
 
-    async fn begin_stop(&mut self) -> io::Result<Stop> {
-        self.read_backlog(self.intake.input.parsed_bytes).await?;
-        self.intake.shelve();
+    fn has_time_to_work(&self, stopping_for: Duration) -> bool {
+        stopping_for + REFUSAL_TIME.mul_f64(self.intake.backlog.command_count() as f64) < WORK_AFTER_STOP_MAX
+    }
+
+    fn begin_stop(&mut self) -> Stop {
         self.intake.latecomers = Some(Refused::default());
         let (now, heard_bytes) = (self.session.store.worker.now(), self.intake.input.received_bytes);
         let [earlier, last] = self.intake.lulls;
         // A lull may only mean that the gateway has kept up with a pipeline.
         let (lull, heard_at) =
             if last.received_bytes == heard_bytes { (earlier, last.since) } else { (last, now) };
-        Ok(Stop { pipeline_from_bytes: lull.received_bytes, heard_at, heard_bytes, has_refused: false })
+        Stop { pipeline_from_bytes: lull.received_bytes, heard_at, heard_bytes, has_refused: false }
     }
 
     /// Counts the latecomers, and ends the input once it is clear what they are.

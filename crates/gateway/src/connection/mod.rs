@@ -23,7 +23,7 @@ use self::ending::Stop;
 use self::pause::REFILL_TIME;
 use crate::activity::Finished;
 use crate::budget::RESERVE_BYTES;
-use crate::cluster::Redirector;
+use crate::cluster::{CLUSTER_DOWN, Redirector};
 use crate::commands::Request;
 use crate::door;
 use crate::input::{Input, PARSE_BYTES_MAX};
@@ -246,6 +246,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let silence_max =
             self.intake.habits.silence_max().filter(|_| self.intake.may_pipeline_have_written());
         self.session.store.walk_until.set(silence_max.map(|limit| self.now + limit).or(self.turn_due_at()));
+        let is_last = self.pipeline.has_one_command();
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let worker = self.session.store.worker.clone();
         let write_when_due = async {
@@ -263,6 +264,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.now = store.worker.now();
         store.caller.wait().note_reply(self.now);
         self.waited_for_room = Duration::ZERO;
+        // If this is sent again, nothing is applied twice.
+        let is_alone = is_last
+            && self.intake.backlog.is_empty()
+            && self.intake.input.is_between_requests()
+            && !self.intake.may_pipeline_have_written();
         for done in replies {
             self.intake.has_written |= store.turn_wrote.get() && !done.reply.is_unavailable();
             let took = self.now - done.arrived_at;
@@ -272,12 +278,16 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             store.worker.meters.record(done.writes, took, &done.reply);
             let access =
                 if done.writes.unwrap_or(store.turn_wrote.get()) { Access::Write } else { Access::Read };
-            self.output.push(
-                self.redirector.reword(done.reply),
-                self.session.protocol,
-                access,
-                is_memory_ample,
-            );
+            let mut reply = self.redirector.reword(done.reply);
+            if is_alone && access == Access::Read && matches!(reply, Reply::Error(_)) {
+                let habits = &self.intake.habits;
+                let is_refused = reply.is_unavailable() || reply == CLUSTER_DOWN;
+                self.session.quitting |= is_refused && habits.must_reconnect_after_refusal();
+                if reply.is_unavailable() && habits.needs_cluster_down() {
+                    reply = reply.as_cluster_down();
+                }
+            }
+            self.output.push(reply, self.session.protocol, access, is_memory_ample);
         }
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {
@@ -317,7 +327,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
         let Store { worker, task, caller, account, .. } = &self.session.store;
         task.is_busy.set(writing);
-        let (has_seen_stop, look_again_at) = (self.stop.is_some(), worker.recently() + LOOK_AGAIN_AFTER);
+        let has_seen_stop = self.stop.is_some() || self.intake.habits.is_watching;
+        let look_again_at = worker.recently() + LOOK_AGAIN_AFTER;
         // The thread's tick wakes every connection that is busy, and all after a pause or at a stop.
         let must_look_again = || {
             let is_stopping = worker.shared.is_stopping() && !self.session.quitting;

@@ -8,6 +8,7 @@ mod cut_off;
 mod deadlines;
 mod given_up;
 mod handover;
+mod libraries;
 mod listings;
 mod order;
 mod overload;
