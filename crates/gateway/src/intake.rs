@@ -138,10 +138,10 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     fn parse(&mut self, limit_bytes: usize, authenticated: bool) -> Option<Taken> {
         self.byte_arrivals.note(self.input.received_bytes, self.worker.recently());
-        let sent = self.input.parse(limit_bytes, authenticated)?;
-        sent.iter().for_each(|words| self.habits.note(words));
-        let end = self.input.parsed_bytes;
-        Some(Taken { sent, is_overdue: end <= self.overdue_bytes, came_at: self.byte_arrivals.time_of(end) })
+        let sent = self.input.parse(limit_bytes, authenticated);
+        let (end, came_at) = (self.input.parsed_bytes, self.byte_arrivals.time_of(self.input.parsed_bytes));
+        sent.iter().flatten().for_each(|words| self.habits.note(words));
+        Some(Taken { sent: sent?, is_overdue: end <= self.overdue_bytes, came_at })
     }
 
     /// Moves every whole command from the input to the backlog, or to the latecomers.
