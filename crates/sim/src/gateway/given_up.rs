@@ -1,7 +1,6 @@
 //! A client gives a write up, closes, and writes something newer through another gateway. That must stand.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -38,12 +37,12 @@ const WRITES: [&str; 9] = [
 ];
 
 fn play(threads: usize, script: impl Script) {
-    play_on_seeds(0..3, threads, script);
+    play_on_seeds(3, threads, script);
 }
 
-fn play_on_seeds(seeds: Range<u64>, threads: usize, script: impl Script) {
-    for seed in seeds {
-        let world = World::new(seed, false);
+fn play_on_seeds(seeds: u64, threads: usize, script: impl Script) {
+    crate::scenarios::on_seeds(seeds, &|seed, traced| {
+        let world = World::new(seed, traced);
         let mut recipe = Recipe {
             boxes: 3,
             card: None,
@@ -55,13 +54,12 @@ fn play_on_seeds(seeds: Range<u64>, threads: usize, script: impl Script) {
         (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
             (ms(2000), Default::default(), 0);
         (recipe.client.combine_after_races, recipe.client.calls_max, recipe.lease_slots) = (1, 256, 16);
-        let verdict = run(Pool::new(world, recipe), async move |pool| {
+        run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, threads).await?;
             scene.pool.world.sleep(ms(1000)).await;
             script(scene).await
-        });
-        assert_eq!(verdict.failure, None, "seed {seed}");
-    }
+        })
+    });
 }
 
 impl Scene {
@@ -155,9 +153,9 @@ fn no_write_that_was_given_up_during_a_short_pause_lands() {
 /// The thread that makes the write is paused at each of its reads and swaps of a head in turn.
 #[test]
 fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
-    for (seed, write) in (0..).zip(WRITES) {
+    for (threads, write) in [3, 1].into_iter().cycle().zip(WRITES) {
         // With three, most keys have their home on another thread than the connection's.
-        play_on_seeds(seed..seed + 1, if seed % 2 == 0 { 3 } else { 1 }, async move |scene: Scene| {
+        play_on_seeds(1, threads, async move |scene: Scene| {
             let trap = Trap::new(&scene, touches_head);
             for verbs in 1..200 {
                 let (write, key) = (write.replace('#', &verbs.to_string()), format!("k{verbs}"));
