@@ -216,7 +216,9 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     /// When a command that `came_at` must have had its turn, lest its client send again what has been applied. The time in
     /// which the client itself takes no replies does not count.
     pub fn turn_due_at(&self, came_at: Time) -> Option<Time> {
-        let wait_max = self.habits.reply_wait_max().filter(|_| self.may_pipeline_have_written())?;
+        // One that has closed has either given up, or sends nothing again.
+        let may_send_again = !self.input.is_closed && self.may_pipeline_have_written();
+        let wait_max = self.habits.reply_wait_max().filter(|_| may_send_again)?;
         // While more comes, the client has not begun to wait, and may yet turn out to be `redis-cli --pipe`.
         let has_all = self.worker.recently() >= self.heard_at + QUIET_TIME;
         let refusals_time =

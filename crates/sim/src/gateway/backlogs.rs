@@ -129,6 +129,7 @@ fn a_write_that_is_sent_just_after_a_pause_is_served() {
 fn fresh_writes_are_served_soon_after_a_pause_though_their_connection_is_never_idle() {
     play(async |scene, mut client| {
         let world = &scene.pool.world;
+        client.pipeline(&["CLIENT SETINFO LIB-NAME ioredis".into()]).await;
         scene.pool.network.set_weather(Weather { delay: ms(10), ..Weather::CALM });
         let back_at = world.now() + ms(2500);
         scene.threads.borrow()[0].process.pause_until(back_at);

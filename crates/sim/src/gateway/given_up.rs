@@ -91,44 +91,37 @@ impl Scene {
     }
 }
 
-/// Pauses the thread of the first gateway that sends the last of so many verbs that `counts`.
+/// Springs when one of `threads` has read or swapped a head so many times.
 struct Trap {
     pool: Rc<Pool>,
     threads: Vec<Rc<Process>>,
-    counts: fn(&Pool, &Access) -> bool,
+    spring: fn(&Pool, &Rc<Process>),
     verbs_left: Cell<usize>,
 }
 
 impl Trap {
-    fn new(scene: &Scene, counts: fn(&Pool, &Access) -> bool) -> Rc<Trap> {
-        let (pool, threads) = (scene.pool.clone(), scene.first_gateway());
-        let trap = Rc::new(Trap { pool, threads, counts, verbs_left: Cell::new(0) });
-        scene.pool.network.add_observer(trap.clone());
+    fn new(pool: &Rc<Pool>, threads: Vec<Rc<Process>>, spring: fn(&Pool, &Rc<Process>)) -> Rc<Trap> {
+        let trap = Rc::new(Trap { pool: pool.clone(), threads, spring, verbs_left: Cell::new(0) });
+        pool.network.add_observer(trap.clone());
         trap
     }
 }
 
 impl Observer for Trap {
     fn before(&self, access: &Access) -> bool {
-        let is_ours = self.threads.iter().any(|thread| Rc::ptr_eq(thread, access.sender));
-        if is_ours && (self.counts)(&self.pool, access) {
-            let left = self.verbs_left.replace(self.verbs_left.get().saturating_sub(1));
-            if left == 1 {
-                access.sender.pause_until(self.pool.world.now() + HOLD_UP);
-            }
+        if let Verb::Cas { address, .. } | Verb::Read { address, .. } = access.verb
+            && self.threads.iter().any(|thread| Rc::ptr_eq(thread, access.sender))
+            && matches!(self.pool.anatomy(access.target).place(address), Place::Head { .. })
+            && self.verbs_left.replace(self.verbs_left.get().saturating_sub(1)) == 1
+        {
+            (self.spring)(&self.pool, access.sender);
         }
         false
     }
 }
 
-fn swaps_head(pool: &Pool, access: &Access) -> bool {
-    let is_head = |address| matches!(pool.anatomy(access.target).place(address), Place::Head { .. });
-    matches!(access.verb, Verb::Cas { address, .. } if is_head(address))
-}
-
-fn touches_head(pool: &Pool, access: &Access) -> bool {
-    let is_head = |address| matches!(pool.anatomy(access.target).place(address), Place::Head { .. });
-    matches!(access.verb, Verb::Cas { address, .. } | Verb::Read { address, .. } if is_head(address))
+fn pause(pool: &Pool, thread: &Rc<Process>) {
+    thread.pause_until(pool.world.now() + HOLD_UP);
 }
 
 /// A client that shares its connection among callers sends until the moment at which it gives up.
@@ -156,7 +149,7 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
     for (threads, write) in [3, 1].into_iter().cycle().zip(WRITES) {
         // With three, most keys have their home on another thread than the connection's.
         play_on_seeds(1, threads, async move |scene: Scene| {
-            let trap = Trap::new(&scene, touches_head);
+            let trap = Trap::new(&scene.pool, scene.first_gateway(), pause);
             for verbs in 1..200 {
                 let (write, key) = (write.replace('#', &verbs.to_string()), format!("k{verbs}"));
                 assert_eq!(scene.ask_other_gateway(format!("SET {key} 0")).await, "+OK");
@@ -175,14 +168,45 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
     }
 }
 
-/// Its first replica has the put that was given up. Whoever finishes that must not take it for a later one.
+/// Only the thread that makes the write can see the close, for the one that has the connection is paused.
 #[test]
-fn a_put_that_was_given_up_after_its_swap_absorbs_no_newer_put() {
+fn a_home_looks_for_the_close_of_another_threads_client() {
+    play(3, async |scene: Scene| {
+        let world = &scene.pool.world;
+        let mut clients = Vec::from_iter(WRITES.iter().map(|_| scene.dial_thread(0)));
+        for case in 0..WRITES.len() {
+            assert_eq!(scene.ask_other_gateway(format!("SET k{case} 0")).await, "+OK");
+        }
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(world.now() + ms(300)));
+        for (case, (write, client)) in WRITES.iter().zip(&mut clients).enumerate() {
+            client.send(&(write.replace('#', &case.to_string()) + "\r\n")).await?;
+        }
+        world.sleep(ms(10)).await;
+        pause(&scene.pool, &scene.first_gateway()[0]);
+        world.sleep(CLIENT_TIMEOUT).await;
+        drop(clients);
+        world.sleep(HOLD_UP * 2).await;
+        for (case, write) in WRITES.iter().enumerate() {
+            assert_eq!(scene.ask_other_gateway(format!("GET k{case}")).await, "0", "after {write:?}");
+        }
+        Ok(())
+    });
+}
+
+/// The swap of the put that is given up is slow in the network. It lands between the newer put's look and its swap.
+#[test]
+fn a_put_that_was_given_up_on_its_way_absorbs_no_newer_put() {
     play(1, async |scene: Scene| {
-        let trap = Trap::new(&scene, swaps_head);
-        for key in (0..20).map(|number| format!("k{number}")) {
+        let [first, other] = [0, 1].map(|index| vec![scene.threads.borrow()[index].process.clone()]);
+        let delay = |pool: &Pool, thread: &Rc<Process>| {
+            pool.network.cut(Some(thread.clone()), None, pool.world.now() + CLIENT_TIMEOUT * 3 / 2)
+        };
+        let traps = [Trap::new(&scene.pool, first, delay), Trap::new(&scene.pool, other, pause)];
+        for verbs in (1..=3).flat_map(|first| (1..=3).map(move |other| [first, other])) {
+            let key = format!("k{}{}", verbs[0], verbs[1]);
             assert_eq!(scene.ask_other_gateway(format!("SET {key} 0")).await, "+OK");
-            trap.verbs_left.set(1);
+            scene.pool.world.sleep(HOLD_UP).await;
+            traps.iter().zip(verbs).for_each(|(trap, verbs)| trap.verbs_left.set(verbs));
             let found = scene.give_up(scene.dial_thread(0), &format!("SET {key} 1"), "", &key).await;
             if found != NEWER {
                 return Err(format!("the newer put of {key} has left {found}"));
@@ -199,6 +223,7 @@ fn writes_that_were_given_up_cost_those_of_their_batch_nothing() {
         let world = &scene.pool.world;
         let mut clients = Vec::from_iter((0..60).map(|_| scene.dial_thread(0)));
         let until = world.now() + HOLD_UP;
+        scene.delay_frames(ms(2));
         scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
         for (number, client) in clients.iter_mut().enumerate() {
             let write = if number % 3 == 0 { "APPEND k s\r\n" } else { "APPEND k g\r\n" };
@@ -209,6 +234,7 @@ fn writes_that_were_given_up_cost_those_of_their_batch_nothing() {
             let reply = stayer.reply().await.unwrap();
             assert!(reply.starts_with(':'), "a client that has waited is answered {reply}");
         }
+        assert!(world.now() < until + ms(150), "each write that was given up has cost an attempt");
         assert_eq!(scene.ask_other_gateway("GET k".into()).await, "s".repeat(20));
         Ok(())
     });

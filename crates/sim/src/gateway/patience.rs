@@ -69,6 +69,8 @@ fn a_connection_that_is_never_idle_is_refused_nothing_while_each_command_waits_l
 #[test]
 fn a_pipeline_that_only_reads_is_never_too_slow() {
     play(async |scene, mut client| {
+        // Or else the write before it might be its first piece.
+        scene.pool.world.sleep(ms(1000)).await;
         scene.delay_frames(ms(2));
         client.send(&"TTL a\r\nTTL b\r\nPING\r\n".repeat(ROUNDS)).await?;
         assert_eq!(scene.replies(&mut client, 3 * ROUNDS).await?, [":-2", ":-2", "+PONG"].repeat(ROUNDS));
@@ -82,11 +84,11 @@ fn a_bulk_load_whose_end_comes_too_late_is_told_the_cure_and_that_it_has_ended()
     play(async |scene, mut client| {
         scene.delay_frames(ms(1));
         for _ in 0..30 {
-            client.send(&INCREMENTS.repeat(100)).await?;
+            client.send(&INCREMENTS.repeat(300)).await?;
             scene.pool.world.sleep(ms(100)).await;
         }
         client.send("*2\r\n$4\r\nECHO\r\n$20\r\nüüüüüüüüüü\r\n").await?;
-        let mut replies = scene.replies(&mut client, 6001).await?;
+        let mut replies = scene.replies(&mut client, 18_001).await?;
         assert_eq!(replies.pop().unwrap(), "üüüüüüüüüü");
         assert!(replies.last().unwrap().ends_with(CURE), "{:?}", replies.last());
         scene.require_counted(&replies).await

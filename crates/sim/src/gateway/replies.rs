@@ -84,6 +84,7 @@ fn allow_for_slow_frames(recipe: &mut Recipe) {
 async fn send_a_long_fold(scene: Scene, mut client: Client) -> Result<(), String> {
     const CALLS: usize = 64;
     const BYTES: usize = 530_000;
+    client.pipeline(&["CLIENT SETINFO LIB-NAME redis-py".into()]).await;
     assert_eq!(client.pipeline(&[format!("SETRANGE k {} v", BYTES - 1)]).await, [format!(":{BYTES}")]);
     // These widen the pipeline's window.
     client.pipeline(&Vec::from_iter((0..300).map(|index| format!("GET absent{index}")))).await;
