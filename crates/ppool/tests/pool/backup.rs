@@ -85,6 +85,7 @@ fn an_export_keeps_each_transfer_whole() {
         is_over.store(true, Ordering::Relaxed);
     });
     let mut reader = Wire::connect(&target.node("gateway0").addr);
+    reader.ask_for_patience();
     for file in &files {
         target.run(&["import", file]);
         let balances =
@@ -124,6 +125,7 @@ fn full_tags_that_keep_changing_are_exported_and_imported_within_their_limits() 
     let (source, target) = (Pool::start(&[]), Pool::start(&[]));
     source.redis().write(0..3000, 0, 100);
     let mut writer = Wire::connect(&source.node("gateway0").addr);
+    writer.ask_for_patience();
     for tag in ["a", "b", "c"] {
         writer.pipeline(&Vec::from_iter((0..256).map(|index| format!("SET {{{tag}}}{index} 1"))));
     }

@@ -23,11 +23,15 @@ pub fn value(index: u32, round: u32, length: usize) -> Vec<u8> {
     value
 }
 
-pub struct Redis(Wire);
+pub struct Redis {
+    wire: Wire,
+    /// It asks for that before its first pipeline.
+    is_patient: bool,
+}
 
 impl Redis {
     pub fn connect(address: &str) -> Redis {
-        Redis(Wire::connect(address))
+        Redis { wire: Wire::connect(address), is_patient: false }
     }
 
     pub fn call(&mut self, words: &[&str]) -> Reply {
@@ -37,9 +41,12 @@ impl Redis {
     pub fn pipeline(&mut self, commands: impl IntoIterator<Item = Vec<Vec<u8>>>) -> Vec<Reply> {
         let mut replies = Vec::new();
         for batch in Vec::from_iter(commands).chunks(PIPELINE_DEPTH) {
+            if batch.len() > 1 && !std::mem::replace(&mut self.is_patient, true) {
+                self.wire.ask_for_patience();
+            }
             let mut request = Vec::new();
             batch.iter().for_each(|words| write_command(&mut request, words));
-            self.0.0.get_mut().write_all(&request).unwrap();
+            self.wire.0.get_mut().write_all(&request).unwrap();
             replies.extend(batch.iter().map(|_| self.reply()));
         }
         replies
@@ -92,6 +99,6 @@ impl Redis {
     }
 
     fn reply(&mut self) -> Reply {
-        self.0.frame().try_into().unwrap()
+        self.wire.frame().try_into().unwrap()
     }
 }

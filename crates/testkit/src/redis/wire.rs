@@ -32,6 +32,11 @@ impl Wire {
         }))
     }
 
+    /// On a busy machine, a pipeline that writes may be refused without this. Redis does not know the command.
+    pub fn ask_for_patience(&mut self) {
+        self.call("CLIENT PATIENT ON");
+    }
+
     pub fn send(&mut self, bytes: &str) -> std::io::Result<()> {
         self.0.get_mut().write_all(bytes.as_bytes())
     }

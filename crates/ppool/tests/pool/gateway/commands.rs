@@ -144,7 +144,7 @@ fn limits_refuse_one_command_and_spare_its_neighbours() {
 
 #[test]
 fn scan_finds_every_key_and_flush_removes_them() {
-    let pool = Pool::start(&["--allow-flush"]);
+    let pool = Pool::start(&["--allow-flush", "--patient"]);
     let mut wire = connect(&pool);
     let keys = BTreeSet::from_iter((0..500).map(|index| format!("key:{index}")));
     assert_eq!(

@@ -131,7 +131,7 @@ pub fn start() -> Option<(Pool, String)> {
 fn random_commands_get_the_same_replies_as_from_valkey() {
     let Some((mut pool, reference)) = start() else { return };
     for (seed, order, hello) in [(1, "strict", "HELLO 2"), (2, "strict", "HELLO 3"), (3, "key", "HELLO 3")] {
-        let gateway = spawn_gateway(&mut pool, &["--order", order, "--allow-flush"]);
+        let gateway = spawn_gateway(&mut pool, &["--order", order, "--allow-flush", "--patient"]);
         let (mut ours, mut theirs) = (Wire::connect(&gateway), Wire::connect(&reference));
         for wire in [&mut ours, &mut theirs] {
             assert_eq!(wire.pipeline(&[hello, "FLUSHALL"])[1], "+OK");
@@ -246,7 +246,7 @@ fn errors_of_libraries_are_stored_in_the_words_of_valkey() {
 #[test]
 fn a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
     let subcommands = "CLIENT ID,CLIENT GETNAME,CLIENT SETNAME,CLIENT SETINFO,CLIENT INFO,CLIENT LIST,CLIENT NONE,\
         CLUSTER SLOTS,CLUSTER KEYSLOT,COMMAND COUNT,COMMAND INFO,COMMAND NONE,CONFIG GET,CONFIG SET,FUNCTION FLUSH,FUNCTION NONE,\
@@ -263,7 +263,7 @@ fn a_transaction_with_a_bad_subcommand_applies_as_much_as_in_valkey() {
 #[test]
 fn an_exec_that_is_refused_ends_its_transaction_as_in_valkey() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
     for odd in ["EXEC x", "MULTI x", "DISCARD x", "WATCH", "UNWATCH x", "RESET x"] {
         let inside = ["DEL k", "MULTI", "SET k 1", odd, "INCR k", "EXEC", "GET k"];
@@ -278,7 +278,7 @@ fn an_exec_that_is_refused_ends_its_transaction_as_in_valkey() {
 #[test]
 fn a_string_that_is_too_long_for_valkey_too_fails_only_its_own_command() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let commands =
         ["MULTI", "INCR n", "SETRANGE k 536870912 x", "SETRANGE k 9223372036854775807 x", "EXEC", "GET n"];
     let [ours, theirs] = [&gateway, &reference].map(|address| Wire::connect(address).pipeline(&commands));
@@ -288,7 +288,7 @@ fn a_string_that_is_too_long_for_valkey_too_fails_only_its_own_command() {
 #[test]
 fn odd_options_are_taken_or_refused_as_in_valkey() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
     let commands = "SET k 1 nx\0y,EXPIREAT k 99999999999 nx\0,EXPIRETIME k,EXPIRE k 1 no\0y,HSET h f 1,HSCAN h -0 count\0 1,\
         HSCAN h -+1,MEMORY USAGE none what,MEMORY USAGE none SAMPLES -1,MEMORY USAGE none SAMPLES x,\
@@ -338,7 +338,7 @@ fn sums_of_floats_are_stored_as_in_valkey() {
 #[test]
 fn a_transaction_loads_and_flushes_scripts_in_its_order() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let mut wires = [&gateway, &reference].map(|address| Wire::connect(address));
     let source = "return(redis.call('INCR',KEYS[1]))";
     let loaded = wires[1].call(&format!("SCRIPT LOAD {source}"));
@@ -367,7 +367,7 @@ fn a_transaction_loads_and_flushes_scripts_in_its_order() {
 #[test]
 fn random_patterns_match_the_same_fields_as_in_valkey() {
     let Some((mut pool, reference)) = start() else { return };
-    let gateway = spawn_gateway(&mut pool, &[]);
+    let gateway = spawn_gateway(&mut pool, &["--patient"]);
     let mut random = SmallRng::seed_from_u64(4);
     let mut word = |pieces: &str, most| {
         let pieces = Vec::from_iter(pieces.split(' '));

@@ -15,7 +15,7 @@ const ROUNDS_AT_ONCE: usize = 4;
 /// done and fewer than `n + KEYS`, and the steps done can only grow along a reader's pipeline.
 #[test]
 fn nobody_sees_a_later_write_and_then_misses_an_earlier_one() {
-    let pool = Pool::start(&["--gateways", "2", "--gateway-threads", "4"]);
+    let pool = Pool::start(&["--gateways", "2", "--gateway-threads", "4", "--patient"]);
     let mut writer = Wire::connect(&pool.node("gateway0").addr);
     let mut write = |steps: std::ops::Range<usize>| {
         let commands = Vec::from_iter(steps.map(|step| format!("SET key{} {step}", step % KEYS)));
@@ -55,7 +55,7 @@ fn nobody_sees_a_later_write_and_then_misses_an_earlier_one() {
 fn a_read_that_a_box_holds_up_is_not_overtaken() {
     const PAIRS: usize = 12;
     const STALL: Duration = Duration::from_millis(20);
-    let pool = Pool::start(&["--gateways", "2", "--gateway-threads", "4"]);
+    let pool = Pool::start(&["--gateways", "2", "--gateway-threads", "4", "--patient"]);
     let [to_write, to_read] = ["gateway0", "gateway1"].map(|name| pool.node(name).addr);
     let (stalls_left, changes) = (AtomicUsize::new(60), AtomicUsize::new(0));
     let goes_on = || stalls_left.load(Relaxed) > 0;
