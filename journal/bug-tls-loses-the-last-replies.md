@@ -11,4 +11,6 @@ A TLS stream moves to its thread's event loop by a duplicate of its socket, and 
 | Keep a second descriptor for the questions | Each client would take two open files. |
 | Share one owned socket between the stream and whoever asks (kept) | No number is kept anywhere. It costs 40 lines, since tokio reads and writes only through an exclusive reference. |
 
+The shared socket also lets other threads [look for a client's close](given-up-writes.md).
+
 **Why no test saw it.** All tests of endings used plain TCP. `with_and_without_tls!` now makes two tests of each. The four in `gateway::endings` failed over TLS before the change.
