@@ -169,6 +169,20 @@ impl Source for Pins {
     }
 }
 
+/// Notes the nodes that one command has lacked. It may have swallowed the error, and then its answer would be wrong.
+struct Watched<'a> {
+    pins: &'a Pins,
+    lacked: RefCell<Vec<NodeId>>,
+}
+
+impl Source for Watched<'_> {
+    fn node(&self, id: NodeId) -> Option<Arc<Node>> {
+        let node = self.pins.node(id);
+        self.lacked.borrow_mut().extend(node.is_none().then_some(id));
+        node
+    }
+}
+
 /// What one call keeps over all its runs.
 pub struct Desk {
     pub(crate) pins: Pins,
@@ -238,7 +252,7 @@ impl Desk {
         collection: &Rc<Collection>,
         read: impl FnOnce(&Root, &dyn Source) -> Result<T, Stop<E>>,
     ) -> Result<T, E> {
-        read(&collection.root, &self.pins).map_err(|stop| self.explain(key, collection, stop))
+        self.watch(|nodes| read(&collection.root, nodes)).map_err(|stop| self.explain(key, collection, stop))
     }
 
     /// Runs one command that may change it, and undoes that if it fails. Also says whether it has changed.
@@ -252,7 +266,7 @@ impl Desk {
         let Collection { root, stamp, .. } = Rc::make_mut(collection);
         let before = root.version();
         root.savepoint();
-        match change(root, &self.pins) {
+        match self.watch(|nodes| change(root, nodes)) {
             Ok(output) => {
                 *stamp = None;
                 Ok((output, root.version() != before))
@@ -262,6 +276,18 @@ impl Desk {
                 Err(self.explain(key, collection, stop))
             }
         }
+    }
+
+    /// A command that has lacked a node has missed, whatever it returns.
+    fn watch<T, E>(&self, command: impl FnOnce(&dyn Source) -> Result<T, Stop<E>>) -> Result<T, Stop<E>> {
+        let nodes = Watched { pins: &self.pins, lacked: RefCell::default() };
+        let (outcome, mut lacked) = (command(&nodes), nodes.lacked.into_inner());
+        if lacked.is_empty() || matches!(outcome, Err(Stop::Tree(tree::Error::Miss(_)))) {
+            return outcome;
+        }
+        lacked.sort_unstable();
+        lacked.dedup();
+        Err(tree::Error::miss(lacked).into())
     }
 
     fn explain<E: From<Error>>(&self, key: &[u8], collection: &Rc<Collection>, stop: Stop<E>) -> E {

@@ -5,7 +5,7 @@
 //! collection that is left empty is deleted, unless it is a stream. A key of another type, or a limit, gives [`Invalid`](crate::Error::Invalid).
 //!
 //! **Pass the errors in the closure on,** with `?`. One may only mean that a part of the collection has to be fetched.
-//! The library then does so, and runs the closure again.
+//! The library then does so, and runs the closure again, whatever that has returned. Only a panic fails the call.
 //!
 //! An [`Update`] has the same five calls, for a step on several keys. If one of them fails, the update changes nothing.
 //!

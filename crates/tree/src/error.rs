@@ -76,7 +76,8 @@ pub fn gather<T, All: FromIterator<T>>(reads: impl IntoIterator<Item = Result<T>
 }
 
 impl Error {
-    pub(crate) fn miss(nodes: Vec<NodeId>) -> Error {
+    /// A miss of these nodes, which must be at least one, and distinct.
+    pub fn miss(nodes: Vec<NodeId>) -> Error {
         Error::Miss(Miss { nodes, goal: Goal::Nodes })
     }
 
