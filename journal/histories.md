@@ -33,7 +33,8 @@ It does so after the nameplates, for until then a second run needs them to judge
 
 **What the command refuses.** A box that was not put back would bring in part of the future, and tear transactions. It shows by its notes, its map, its history, or by never having restarted.
 The command does not guess which side is meant: with three boxes, one older copy and two boxes that were forgotten look the same.
-A first form refused any mix of boxes that had and had not restarted. A mender that runs lets in two boxes before the third, so only a minority that has not restarted counts.
+A mix of boxes that have and have not restarted also arises while a mender lets them in. A first form allowed for that only if a majority was let in, and other dice found a mender that had let in one box.
+So the mix counts only while no majority has been labelled under its present boots.
 
 **A mender that runs** takes the command's sessions at each election. It now rests for its patience if it knows its boxes' maps to be outdated, which is the state that it is in around a restore.
 

@@ -266,10 +266,11 @@ fn require_one_copy(canvass: &Canvass<Session>) -> Result<(), Stop> {
             Vec::from_iter(others.map(|it| &*it.address)).join(", ")
         )));
     }
-    // A mender lets in a majority at once, so these have been running since before the others were put back.
+    // A mender labels a majority before it lets any box in. Without that, these have run since before the others were put back.
+    let labelled = members_that(&|_, disk, _| disk == Disk::Fresh);
     let running_on =
         members_that(&|box_id, _, it| map.member(box_id).is_some_and(|own| own.admits(it.boot())));
-    if !running_on.is_empty() && !map.voters.is_majority(running_on) {
+    if !running_on.is_empty() && !map.voters.is_majority(running_on | labelled) {
         let running_on = names(map, running_on).join(", ");
         return Err(Stop::Refused(format!("the others have restarted, but not {running_on}; {REMEDY}")));
     }

@@ -325,6 +325,27 @@ fn the_command_refuses_beside_a_box_that_has_never_stopped() {
     });
 }
 
+/// One box is let in, and the two others have only been labelled.
+#[test]
+fn the_command_goes_on_where_a_mender_has_stopped_amid_letting_the_boxes_in() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        write_all(pool, &server, "copied").await?;
+        kill_all(pool, Role::Mender);
+        restart(pool, &pool.network.boxes[1..]);
+        let judges = upon(pool, |pool, access, _| {
+            let strikes = is_from(access, Role::Mender)
+                && matches!(access.verb, Verb::Read { address, .. } if address == pool.plan.level_word());
+            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
+        });
+        pool.start(Role::Mender);
+        judges.await?;
+        kill_all(pool, Role::Mender);
+        stamp(pool, &[]).await?;
+        pool.start(Role::Mender);
+        all_are(pool, &server, "copied").await
+    });
+}
+
 /// They and a server are out of the command's reach, and the server comes to reach their witnesses again.
 #[test]
 fn two_lost_boxes_that_were_only_cut_off_acknowledge_no_write() {
