@@ -32,18 +32,17 @@ any key may be overwritten, renamed or expire. A string must pay nothing for tha
 | The same at the second void run. | Still refused: it read the tree twice. |
 | The same during the first, once the call has fetched twice and another server's job is listed. | All ten calls are done, on both pools. |
 
-**That halts too eagerly, and this is open.** Three gateways each added 15,000 members to one sorted set of 100,000, on 16 connections with pipelines of 16. One gateway alone added 11,000 to 21,000 a second.
+**That halted too eagerly,** and [has been replaced](#a-write-keeps-its-turn). Three gateways each added 15,000 members to one sorted set of 100,000, on 16 connections with pipelines of 16. One gateway alone added 11,000 to 21,000 a second.
 Each row is one run, on four shared cores of a machine with a load average of 70 to 80.
 
 | a call may halt | adds a second, all three | p99, ms | the script above |
 |---|---|---|---|
-| **at once, as it does** | under 3,000: none had ended after 15 s | | passes |
+| **at once, as it did** | under 3,000: none had ended after 15 s | | passes |
 | after an eighth of its time | 3,000, in equal shares | 880 to 1,270 | fails |
 | never | 5,800, with one gateway twice as fast as the others | 180 to 1,720, of a timeout of 2,000 | not run |
 | after an eighth, or at its third fetch for one state; and the backlog is tripled only beside a job that is known to be another server's | 19,000 | 80 to 370 | fails |
 
-The last is the one to go on from. The script's pass has little margin, since one pass of serial fetches takes a third of its 150 ms. As it is, a server's own writes can also triple the backlog,
-while its first job is being listed. The cure for both is to send a collection's writes to one gateway, which is not built.
+The last seemed the one to go on from. That was a wrong guess: all four kept the cause.
 
 **The mender took 27 to 44% of a core** beside one sorted set and one list, with the pruner reading nodes at the scrub's pace. It also freed replaced nodes before their readers had done.
 Live nodes are read at an eighth of that pace, and tethers have a lane of their own, so a dead collection does not wait behind them. One later reading, scrub included, was 20%.
@@ -64,3 +63,42 @@ The whole pool and the load shared four cores of a machine with a load average o
 
 The guess was that copying and encoding the root for each connection's call was the worst cost. But a command on a string of one byte takes two thirds of a push's time, and in a profile of pushes
 all copying and encoding was 13%. So the calls of one swap still encode the root one by one.
+
+## A write keeps its turn
+
+These figures are of this agreement, from the simulator, and are one run each.
+
+**Problem.** The script of the starved write was an expected failure. And where 35 servers may change one string with no refusal, 34 of 591 adds to one sorted set were refused.
+The cause was not the fetch. A void run ended its call, and the next began as a newcomer, at the back of a line that is longer than a top lasts. A halt then cost two more writes in that same line, and threw a job away.
+
+`ppool-sim crowd --members 50000 --round-trips 3000` has the nodes of a real pool. Each cell has the calls that ended, how many of them were refused, and the p99 in round trips, of the slowest act.
+
+| | 35 servers that `join`, 7 ms | 16 servers of 32 callers that `join,requeue,rank`, 2 ms | 3 servers of 256 callers that `join`, 0.2 ms |
+|---|---|---|---|
+| halts | 591, 34, 280 | 9,082, 15, 942 | 21,927, 0, 248 |
+| no halts | 590, 27, 274 | 14,506, 0, 701 | 40,079, 0, 188 |
+| no halts, and a call keeps its age | 584, 2, 256 | 12,513, 0, 668 | 40,950, 0, 245 |
+| the same, with halts after an eighth of its time | 584, 2, 256 | 8,254, 30, 971 | 40,950, 0, 245 |
+| no halts, its age, and a claim from its second void run | 582, 0, 243 | 12,193, 0, 566 | 29,978, 0, 211 |
+| **no halts, its age, and a claim while it fetches** | 593, 0, 241 | 12,870, 0, 338 | 31,256, 0, 228 |
+
+**Chosen:** the last, which alone leaves the slowest calls far from their deadline. The claim costs a quarter of the rate where three servers are saturated, for the bucket rests during a fetch. `halt.rs` is gone, and the script passes.
+
+**A transaction makes no claim.** With one, 8 servers that `join-across-tags` at 2 ms ended 74 calls and refused 3. Without, it was 125 and 1. The guess is that the claim holds up the tidying of the intents that its maker waits for.
+
+**Left open.**
+
+- Transactions that race for one collection are still refused now and then: 4 of 192 calls, among 8 servers of 2 callers of which half were transactions. The same crowd on a string had 2 of 242.
+- One server with 3,000 callers at 2 ms ended 16,243 calls and refused 3,526. That is 5 calls for each round trip, where three servers of 256 callers reach 10. The guess is that all who wait for a job run again after each, mostly in vain.
+- One step adds at most 1 MiB to a collection, for that must fit in its root. Sidekiq's `push_bulk` sends 1,000 jobs at once by default, from memory, and so passes that with jobs above 1 KB. The refusal loses nothing.
+  To lift the limit, a call would have to store nodes before its swap, under a listing of its own.
+
+## A swallowed miss
+
+A closure that turned an error into a default was right while its collection was small, and silently wrong once a node had to be fetched. A warning in the documentation was all that guarded against it.
+Now the desk notes each node that a command has lacked, and voids the run whatever the closure returns.
+
+## What a salvage costs
+
+A lost tether makes the pruner free every node of its collection, though they were sound. A second tether in another bucket would prevent that. It was not built: the loss of any other of the collection's buckets
+damages it too, `check` names it in both cases, and no read is wrong.

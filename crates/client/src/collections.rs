@@ -6,7 +6,6 @@
 //! | module | job |
 //! |---|---|
 //! | [`call`] | Runs an update until it has no [setback](crate::desk::Setback). |
-//! | [`halt`] | Makes a tree stand still for a call that jobs keep overtaking. |
 //! | [`steward`] | Lists and installs the jobs of one key. |
 //! | [`chores`] | Plans jobs, and stores, frees and copies nodes. |
 //! | [`tether`] | Leads from a site to its collection's key. |
@@ -19,7 +18,6 @@ pub mod build;
 pub mod call;
 pub mod check;
 pub mod chores;
-pub mod halt;
 pub mod hidden;
 pub mod pieces;
 pub mod prune;

@@ -114,6 +114,8 @@ pub struct Errand<'a> {
     recall: Option<&'a Recall>,
     /// Present if its calls rest on each other. In any other timeline they fail as [`LAPSED`].
     timeline: Option<Timeline>,
+    /// See [`Call::waited`](crate::call::Call::waited).
+    waited: Duration,
 }
 
 impl<'a> Errand<'a> {
@@ -127,6 +129,7 @@ impl<'a> Errand<'a> {
             renewal: Duration::ZERO,
             recall: None,
             timeline: None,
+            waited: Duration::ZERO,
         }
     }
 
@@ -142,6 +145,11 @@ impl<'a> Errand<'a> {
     /// For the commit, which alone makes a transaction happen.
     pub fn with_recall(self, recall: Option<&'a Recall>) -> Errand<'a> {
         Errand { recall, ..self }
+    }
+
+    /// For a caller that has `waited` already.
+    pub fn after(self, waited: Duration) -> Errand<'a> {
+        Errand { waited, ..self }
     }
 
     pub fn within(self, timeline: Timeline) -> Errand<'a> {
@@ -169,8 +177,14 @@ impl<'a> Errand<'a> {
         trail: Option<Trail>,
         mut change: impl FnMut(&mut Update) -> T + 'static,
     ) -> Result<T, Error> {
-        let terms =
-            Terms { needs, origin: self.origin, deadline: self.deadline, recall: self.recall, hold: None };
+        let terms = Terms {
+            needs,
+            origin: self.origin,
+            deadline: self.deadline,
+            recall: self.recall,
+            hold: None,
+            waited: self.waited,
+        };
         let timeline = self.timeline;
         let (change, result) =
             with_result(move |update| timeline.is_none_or(|it| update.require(it)).then(|| change(update)));

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
@@ -31,6 +32,8 @@ pub struct Terms<'a> {
     pub deadline: Time,
     pub recall: Option<&'a Recall>,
     pub hold: Option<&'a Rc<Hold>>,
+    /// See [`Call::waited`].
+    pub waited: Duration,
 }
 
 /// A call that an intent has kept from running. It has changed nothing.
@@ -72,6 +75,7 @@ pub async fn once(
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     (call.trail, call.arrived, call.began) = (trail, arrived, shared.host().now());
     (call.recall, call.hold) = (terms.recall.cloned(), terms.hold.cloned());
+    call.waited = terms.waited;
     call.swap_by = shared.swap_by(&call);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());

@@ -90,6 +90,8 @@ impl Rivals {
         // A batch lasts for as long as new calls replace those that are absorbed. They have not waited with it.
         let oldest = batch.iter().filter(|call| call.is_open()).map(|call| call.began).min();
         let since = self.losing_since.zip(oldest).map_or(now, |(losing, oldest)| losing.max(oldest));
+        let again = batch.iter().filter(|call| call.is_open() && !call.waited.is_zero());
+        let ages = ages.chain(again.map(|call| call.waited + (now - call.began)));
         let waited = ages.fold(now - since, Duration::max);
         // Plain puts may yet be absorbed and need no turn, so the others go first.
         let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };

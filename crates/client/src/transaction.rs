@@ -25,6 +25,7 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
@@ -126,6 +127,8 @@ struct Coordinator {
     /// When it had done waiting in line.
     began_work: Cell<Time>,
     began_ms: u64,
+    /// What its calls count as having waited.
+    waited: Duration,
     /// That of the present attempt, and of all that it has read.
     timeline: Cell<Timeline>,
     /// The first has the anchor. They are sorted, so transactions on the same two tags queue at the first of them.
@@ -155,17 +158,18 @@ pub fn group(mut keys: Vec<Bytes>) -> Result<Vec<Vec<Bytes>>, Error> {
     Ok(tags.map(<[_]>::to_vec).collect())
 }
 
-/// Runs `change` on the keys of several `tags`. It has a task of its own, which goes on to tidy up after the answer.
+/// Runs `change` on the keys of several `tags`. Its caller has `waited` in earlier ones. It has a task of its own, which goes on to tidy up after the answer.
 pub async fn run<T: 'static>(
     shared: &Rc<Shared>,
     tags: Vec<Vec<Bytes>>,
     reading: Reading,
-    deadline: Time,
+    (waited, deadline): (Duration, Time),
     recall: Option<Recall>,
     mut change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
     let change: AnyChange = Box::new(move |update| Box::new(change(update)));
-    let coordinator = Coordinator { recall, ..Coordinator::new(shared, tags, reading, deadline) };
+    let coordinator =
+        Coordinator { recall, waited, ..Coordinator::new(shared, tags, reading, (waited, deadline)) };
     let output = start(shared, coordinator, change).await.unwrap_or(Err(Error::Unknown))?;
     Ok(*output.downcast().expect("it is what the change has returned"))
 }
@@ -217,7 +221,12 @@ impl Meter {
 }
 
 impl Coordinator {
-    fn new(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
+    fn new(
+        shared: &Rc<Shared>,
+        tags: Vec<Vec<Bytes>>,
+        reading: Reading,
+        (waited, deadline): (Duration, Time),
+    ) -> Coordinator {
         let numbered = tags.iter().enumerate();
         let directory = numbered.flat_map(|(number, keys)| keys.iter().map(move |key| (key.clone(), number)));
         let directory = Rc::new(directory.collect());
@@ -227,7 +236,9 @@ impl Coordinator {
             deadline,
             began: shared.host().now(),
             began_work: shared.host().now().into(),
-            began_ms: shared.context().clock.now().unix_ms(),
+            waited: Duration::ZERO,
+            // It keeps its caller's age, so that in the end it is the oldest.
+            began_ms: shared.context().clock.now().unix_ms().saturating_sub(waited.as_millis() as u64),
             timeline: shared.node.map().timeline.into(),
             tags: tags.into_iter().map(tag).collect(),
             directory,
@@ -245,6 +256,7 @@ impl Coordinator {
         Errand::new(&self.shared, self.deadline)
             .of_coordinator(&self.progress, self.is_slow)
             .within(self.timeline.get())
+            .after(self.waited)
     }
 
     /// In a full pool a writer's time goes in waiting for room, and for rivals that do. Whichever of its calls then has too

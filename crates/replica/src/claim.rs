@@ -66,6 +66,11 @@ impl Claims {
             .max_by_key(|it| it.waited())
     }
 
+    /// Waits for the answer, for whoever has nothing else to read meanwhile.
+    pub async fn answered(&self) {
+        _ = self.answer.clone().await;
+    }
+
     fn places(&self) -> [usize; 2] {
         let (first, offset) = (self.hash as usize >> 27, 1 + self.hash as usize % (Scratch::CLAIM_WORDS - 1));
         [first, (first + offset) % Scratch::CLAIM_WORDS]

@@ -7,7 +7,8 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Condition, Error, Expiry, Server, Stats};
+use client::typed::Order;
+use client::{Condition, Error, Expiry, NodeCache, Server, Stats};
 use futures::future::join_all;
 use layout::Geometry;
 
@@ -42,6 +43,14 @@ pub enum Act {
     Get,
     /// A get by an update that also asks for the time.
     GetInTime,
+    /// Adds a new member to a large sorted set, for which it needs a path through the latest tree.
+    Join,
+    /// The same in a transaction, which also writes a key of its own.
+    JoinAcrossTags,
+    /// Moves that set's first member to its end.
+    Requeue,
+    /// Asks for a member's rank.
+    Rank,
 }
 
 /// Who calls, and how. Each caller makes one call after another.
@@ -76,6 +85,9 @@ pub struct Crowd {
     /// The machine is short of cores: each box and each server runs for a slice, and then waits for up to this long.
     #[arg(long, default_value_t = 0)]
     pub starved_ms: usize,
+    /// What each sorted set begins with. With any, segments are as large as a real box's, and so are the nodes of a tree.
+    #[arg(long, default_value_t = 0)]
+    pub members: u64,
     #[arg(long, default_value_t = 3)]
     pub boxes: usize,
     /// How long calls are begun for, in round trips.
@@ -143,10 +155,12 @@ impl Crowd {
 
     fn recipe(&self, drawn: Recipe) -> Recipe {
         let (servers, partitions) = ((self.servers + self.loners.len()) as u64, self.boxes as u32);
+        let (segments, segment_bytes) =
+            if self.members > 0 { (384 + servers * 4, 128 << 10) } else { (2048 + servers * 16, 4096) };
         Recipe {
             boxes: self.boxes,
             spares: 0,
-            region_bytes: (1 << 20) + (2048 + servers * 16) * (4096 + 136),
+            region_bytes: (1 << 20) + segments * (u64::from(segment_bytes) + 136),
             // As much for each lease as a real box has.
             scratch_bytes: (servers * 2 + 512) << 13,
             lease_slots: servers as u32 * 2 + 512,
@@ -154,7 +168,7 @@ impl Crowd {
                 partitions,
                 buckets_per_partition: 1024,
                 arrays: 8,
-                segment_bytes: 4096,
+                segment_bytes,
                 ..drawn.geometry
             },
             metas: 1,
@@ -181,8 +195,9 @@ impl Crowd {
         let retries = if slowest_frame * 2 > CONNECT_LIMIT { 2 } else { 0 };
         let connect = async |process| {
             let addresses = pool.addresses();
-            let attempt =
-                || Server::connect(pool.network.host(process), &addresses, pool.recipe.client.clone());
+            let config =
+                client::Config { node_cache: NodeCache::new(64 << 20), ..pool.recipe.client.clone() };
+            let attempt = || Server::connect(pool.network.host(process), &addresses, config.clone());
             for _ in 0..retries {
                 if let Ok(server) = attempt().await {
                     return Ok(server);
@@ -191,6 +206,15 @@ impl Crowd {
             attempt().await.map_err(|error| error.to_string())
         };
         let servers = futures::future::try_join_all(processes.iter().map(connect)).await?;
+        for (key, first) in
+            (0..self.keys).flat_map(|key| (0..self.members).step_by(1000).map(move |it| (key, it)))
+        {
+            let members = Vec::from_iter((first..self.members.min(first + 1000)).map(member));
+            servers[0]
+                .sorted_set(room(key), move |room| room.add(&members))
+                .await
+                .map_err(|it| it.to_string())?;
+        }
         world.sleep(ms(50)).await;
 
         let end = world.now() + round_trip * self.round_trips;
@@ -229,6 +253,14 @@ impl Crowd {
         }
         Ok(())
     }
+}
+
+fn room(key: usize) -> String {
+    format!("room {key}")
+}
+
+fn member(number: u64) -> (String, f64) {
+    (format!("fan {number:020}"), (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as f64)
 }
 
 /// How long the call took, and how it ended.
@@ -270,6 +302,30 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
         }
         (Act::Get, _) => server.get(value).await.map(drop),
         (Act::GetInTime, _) => server.update([value], |update| update.unix_ms()).await.map(drop),
+        (Act::Join, _) => {
+            let fan = [member(world.dice.word())];
+            server.sorted_set(room(key), move |room| room.add(&fan)).await.map(drop)
+        }
+        (Act::JoinAcrossTags, _) => {
+            let fan = [member(world.dice.word())];
+            let keys = [room(key), fan[0].0.clone()];
+            let join = move |update: &mut client::Update| {
+                update.put(&fan[0].0, "waiting");
+                update.sorted_set(room(key), |room| room.add(&fan))
+            };
+            server.update(keys, join).await.flatten().map(drop)
+        }
+        (Act::Requeue, _) => {
+            let requeue = server.sorted_set(room(key), |room| {
+                let first = room.pop(1, Order::Ascending)?;
+                room.add(&Vec::from_iter(first.into_iter().map(|(fan, score)| (fan, score + 2f64.powi(32)))))
+            });
+            requeue.await.map(drop)
+        }
+        (Act::Rank, _) => {
+            let (fan, _) = member(world.dice.below(1000) as u64);
+            server.sorted_set(room(key), move |room| room.rank(&fan)).await.map(drop)
+        }
         (Act::UpdateBesideValue, _) => update(format!("{value} neighbour")).await,
         (Act::UpdateBesideCounter, _) => update(format!("{counter} neighbour")).await,
     };
@@ -294,6 +350,20 @@ mod tests {
         gather(
             "--servers 100 --depth 8 --keys 30 --rest-round-trips 25 --round-trip-us 6000 --round-trips 500",
         );
+    }
+
+    /// The same rate as for a string, below, though each job takes away the nodes that a write has fetched.
+    #[test]
+    fn no_write_to_a_large_collection_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
+        gather("--servers 35 --acts join --members 50000 --round-trip-us 7000 --round-trips 3000");
+    }
+
+    #[test]
+    fn busy_servers_do_not_keep_each_other_from_a_large_collection() {
+        let acts = "--acts join,requeue,rank --members 50000";
+        let fortunes =
+            gather(&format!("--servers 16 --depth 32 {acts} --round-trip-us 2000 --round-trips 3000"));
+        assert!(fortunes.wait(Act::Requeue, 0.99) < 500.0, "{fortunes}");
     }
 
     /// The rate that docs/guarantees.md promises: the deadline is 285 round trips away, and each server needs eight of them.

@@ -109,8 +109,15 @@ impl Build {
             }
             Some(sequel)
         };
-        match call::once(shared, keys, Reading::all, (shared.host().now() + shared.timeout, None), replace)
-            .await
+        match call::once(
+            shared,
+            keys,
+            Reading::all,
+            (shared.host().now() + shared.timeout, None),
+            std::time::Duration::ZERO,
+            replace,
+        )
+        .await
         {
             Ok(Some(sequel)) => _ = call::follow_up(&hidden, sequel),
             Ok(None) | Err(LAPSED) => return Err(Error::Unavailable),

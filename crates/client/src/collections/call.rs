@@ -1,17 +1,21 @@
 //! Runs a caller's update until a run counts, and starts the work that it leaves.
+//!
+//! Each job replaces the top of the tree, and a write must run on the latest. If it went to the back of the line after each
+//! fetch, there could be another top every time that it got to the front. So it [keeps its turn](keep_turn).
 
 use std::any::Any;
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 use layout::tag;
+use replica::{Claim, Retry};
 use tree::Miss;
 
-use super::halt::Halt;
 use super::hidden::{GONE, Hidden, Shelf};
 use super::{chores, steward, tether};
 use crate::call::Origin;
@@ -26,7 +30,7 @@ use crate::transaction::{self, Reading};
 use crate::types::TAG_KEYS_MAX;
 use crate::update::{LAPSED, Needs, Sequel, Update};
 
-/// A call gives way to the jobs of other servers until so many of its runs have been void, rehearsals included.
+/// A call gives way to the server that runs the jobs until so many of its runs have been void.
 const VOID_RUNS_BORNE: u32 = 2;
 
 /// See [`Server::update`](crate::Server::update).
@@ -53,46 +57,85 @@ async fn run(
     change: AnyChange,
 ) -> Result<Box<dyn Any>, Error> {
     let hidden = Hidden { deadline: Some(deadline), ..Hidden::new(shared) };
-    let (desk, mut void_runs, mut halts) = (Desk::new(&shared.stock), 0, Vec::new());
+    let (desk, began) = (Desk::new(&shared.stock), shared.host().now());
+    let mut void_runs = 0;
     loop {
         let (own_desk, own_change) = (desk.clone(), change.clone());
         let run = move |update: &mut Update| update.run_at(&own_desk, &mut *own_change.borrow_mut());
-        let (output, sequel) = once(shared, keys, reading, (deadline, recall), run).await?;
-        let Some((mut setbacks, before)) = follow_up(&hidden, sequel) else { return Ok(output) };
+        let waited = if void_runs > 0 { shared.host().now() - began } else { Duration::ZERO };
+        let (output, sequel) = once(shared, keys, reading, (deadline, recall), waited, run).await?;
+        let Some((setbacks, before)) = follow_up(&hidden, sequel) else { return Ok(output) };
         drop(output);
-        loop {
-            // A call that only reads has its answer from the rehearsals, whatever jobs do meanwhile.
-            if void_runs >= VOID_RUNS_BORNE && desk.has_begun_change.get() {
-                Box::pin(press(&hidden, &desk, &mut setbacks, &mut halts)).await;
-            }
-            void_runs += u32::from(!setbacks.is_empty());
-            if setbacks.is_empty() || !Box::pin(overcome(&hidden, &desk, setbacks)).await? {
-                break;
-            }
-            setbacks = match before.rehearse(&mut *change.borrow_mut())? {
-                (Some(answer), _) => return Ok(answer),
-                (None, setbacks) => setbacks,
-            };
-        }
         keys = before.all_keys();
+        void_runs += 1;
+        if void_runs > VOID_RUNS_BORNE && press(&hidden, &desk, &setbacks) {
+            continue;
+        }
+        // A transaction's claim would also hold up the intents that it has to wait for. It keeps only its age.
+        let is_writer = desk.has_begun_change.get() && before.parts().len() == 1;
+        let has_only_missed = setbacks.iter().all(|setback| matches!(setback, Setback::Miss(..)));
+        let turn = async {
+            let _claim =
+                if is_writer && has_only_missed { keep_turn(shared, &keys[0], began).await } else { None };
+            std::future::pending().await
+        };
+        let prepare = prepare(&hidden, &desk, setbacks, &before, &change);
+        if let Some(answer) =
+            Box::pin(async { select(pin!(prepare), pin!(turn)).await.factor_first().0 }).await?
+        {
+            return Ok(answer);
+        }
     }
 }
 
-/// One write if the keys share a bucket, and otherwise one transaction.
+/// Deals with the setbacks of a void run, and with those of rehearsals on the state `before` it. A call that only reads has
+/// its answer from those, whatever jobs do meanwhile.
+async fn prepare(
+    hidden: &Hidden,
+    desk: &Desk,
+    mut setbacks: Vec<Setback>,
+    before: &Update,
+    change: &AnyChange,
+) -> Result<Option<Box<dyn Any>>, Error> {
+    while !setbacks.is_empty() && overcome(hidden, desk, setbacks).await? {
+        setbacks = match before.rehearse(&mut *change.borrow_mut())? {
+            (Some(answer), _) => return Ok(Some(answer)),
+            (None, setbacks) => setbacks,
+        };
+    }
+    Ok(None)
+}
+
+/// Claims the bucket of `key` for a call that `began` then. Writers that have waited for less stand back, and so do the installs
+/// of jobs. They soon pass over a claim that is not renewed, so a long fetch holds nobody up.
+async fn keep_turn(shared: &Shared, key: &Bytes, began: Time) -> Option<Claim> {
+    let claims = Retry::new(&shared.node, shared.node.map().locate(key).0, began).step().ask_claims()?;
+    claims.answered().await;
+    let waited = shared.host().now() - began;
+    let is_first = claims.found().is_none_or(|other| other.waited() <= waited);
+    // Most of it stays on, while the call makes its way back to the bucket.
+    is_first.then(|| claims.make(waited, waited * 3 / 4))
+}
+
+/// One write if the keys share a bucket, and otherwise one transaction. Its caller has `waited` before.
 pub async fn once<T: 'static>(
     shared: &Rc<Shared>,
     keys: Vec<Bytes>,
     reading: impl FnOnce() -> Reading,
     (deadline, recall): (Time, Option<&Recall>),
+    waited: Duration,
     change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
-    let terms = Terms { needs: Needs::Values, origin: Origin::Write, deadline, recall, hold: None };
+    let terms = Terms { needs: Needs::Values, origin: Origin::Write, deadline, recall, hold: None, waited };
     if (1..=TAG_KEYS_MAX).contains(&keys.len()) && keys[1..].iter().all(|key| tag(key) == tag(&keys[0])) {
         return submit::run(shared, keys, terms, change).await;
     }
     match transaction::group(keys)? {
         mut tags if tags.len() == 1 => Box::pin(submit::run(shared, tags.remove(0), terms, change)).await,
-        tags => Box::pin(transaction::run(shared, tags, reading(), deadline, recall.cloned(), change)).await,
+        tags => {
+            Box::pin(transaction::run(shared, tags, reading(), (waited, deadline), recall.cloned(), change))
+                .await
+        }
     }
 }
 
@@ -129,32 +172,12 @@ pub fn follow_up(hidden: &Hidden, sequel: Option<Box<Sequel>>) -> Option<(Vec<Se
     }
 }
 
-/// Where another server runs the jobs, its own calls come first after each. So this halts those trees, and lets the call add
-/// to a longer backlog than others may.
-async fn press(hidden: &Hidden, desk: &Desk, setbacks: &mut Vec<Setback>, halts: &mut Vec<Halt>) {
-    let (is_foreign, was_pressed) =
-        (|key: &Bytes| !hidden.shared.stewards.has_job(key), desk.is_pressed.get());
-    let halted_before = halts.len();
-    for setback in &*setbacks {
-        match setback {
-            Setback::Miss(key, collection, _)
-                if collection.root.listing().is_some()
-                    && is_foreign(key)
-                    && !halts.iter().any(|halt| halt.key == key) =>
-            {
-                desk.is_pressed.set(true);
-                halts.push(Halt::new(hidden, key).await);
-            }
-            Setback::Backlog(key) if is_foreign(key) => desk.is_pressed.set(true),
-            _ => {}
-        }
-    }
-    if desk.is_pressed.get() != was_pressed || halts.len() > halted_before {
-        // They are those of a state that is out of date.
-        setbacks.clear();
-    } else if setbacks.iter().any(|setback| matches!(setback, Setback::Backlog(_))) {
-        halts.clear();
-    }
+/// Where another server runs the jobs, its own calls fill the backlog again after each. So this lets the call add to a longer
+/// one than they may. Says whether that is new.
+fn press(hidden: &Hidden, desk: &Desk, setbacks: &[Setback]) -> bool {
+    let is_foreign =
+        |it: &Setback| matches!(it, Setback::Backlog(key) if !hidden.shared.stewards.has_job(key));
+    setbacks.iter().any(is_foreign) && !desk.is_pressed.replace(true)
 }
 
 /// Deals with the setbacks of a run. Says whether it is worth running again on the same state: it has only lacked nodes, and

@@ -119,8 +119,14 @@ impl Hidden {
         needs: Needs,
         mut change: impl FnMut(&mut Update, &Bytes) -> T + 'static,
     ) -> Result<T, Error> {
-        let terms =
-            Terms { needs, origin: Origin::Write, deadline: self.deadline(), recall: None, hold: None };
+        let terms = Terms {
+            needs,
+            origin: Origin::Write,
+            deadline: self.deadline(),
+            recall: None,
+            hold: None,
+            waited: Duration::ZERO,
+        };
         let (named, timeline) = (key.clone(), self.timeline);
         let change = move |update: &mut Update| update.require(timeline).then(|| change(update, &named));
         let output = Box::pin(submit::run(&self.shared, [key.clone()], terms, change)).await?;
@@ -150,6 +156,7 @@ impl Hidden {
                 deadline: self.deadline(),
                 recall: None,
                 hold: None,
+                waited: Duration::ZERO,
             };
             let (named, timeline, put) = (key.clone(), self.timeline, put.clone());
             let change = move |update: &mut Update| _ = update.require(timeline).then(|| put(update, &named));

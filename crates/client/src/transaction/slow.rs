@@ -29,10 +29,8 @@ pub async fn run_slowly<Seen, Thought, T>(
     think: impl AsyncFnOnce(Seen) -> Thought,
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
-    let mut coordinator = Coordinator::new(shared, tags, reading, deadline);
+    let mut coordinator = Coordinator::new(shared, tags, reading, (waited, deadline));
     (coordinator.is_slow, coordinator.recall) = (true, recall);
-    // It keeps its age, so that in the end it is the oldest.
-    coordinator.began_ms = coordinator.began_ms.saturating_sub(waited.as_millis() as u64);
     shared.context().stats().transactions += 1;
     let outcome = async {
         let mut excerpts = coordinator.for_each(0..coordinator.tags.len(), |it| coordinator.read(it)).await?;

@@ -53,7 +53,7 @@ impl Update {
     }
 
     /// The updates that have the keys: the excerpts, or else this one.
-    pub(super) fn parts(&self) -> &[Update] {
+    pub(crate) fn parts(&self) -> &[Update] {
         self.span.as_ref().map_or(std::slice::from_ref(self), |span| &span.excerpts)
     }
 
