@@ -222,6 +222,12 @@ pub fn make_room(recipe: &mut Recipe) {
     recipe.wall_skew_ms = recipe.wall_skew_ms.min(30);
 }
 
+/// The index doubles once there are a few dozen nodes, and again as they get more.
+pub fn outgrow_index(recipe: &mut Recipe) {
+    recipe.geometry.buckets_per_partition = 64;
+    (recipe.mender.occupied_share_max, recipe.mender.levels_max) = (0.1, 3);
+}
+
 pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
     use Fault::*;
     let world = World::new(seed, traced);
@@ -235,6 +241,9 @@ pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
     (recipe.mix.rest, recipe.faults_at_once_max) = (ms(dice.pick(&[4, 20, 60])), dice.pick(&[1, 2]));
     (recipe.storm, recipe.node_cache_bytes) =
         (ms(dice.pick(&[600, 1200, 2400])), dice.pick(&[0, 8 << 10, 1 << 20]));
+    if dice.one_in(3) {
+        outgrow_index(&mut recipe);
+    }
     Pool::new(world, recipe)
 }
 
@@ -261,6 +270,8 @@ pub async fn under_faults(pool: Rc<Pool>) -> Result<(), String> {
 
     pool.eventually(RECOVERY_LIMIT, async || is_healthy(&pool).await).await?;
     start_patient_meta(&pool);
+    let level = any_caller(&pool).map_or(0, |caller| caller.server.node().map().level());
+    pool.count("collections: doublings", level.into());
     has_only_live_nodes(&pool).await?;
     insist(&pool, async |server| log.write(server, &LOG_KEYS).await).await?;
     insist(&pool, async |server| log.read(server, &LOG_KEYS).await).await?;

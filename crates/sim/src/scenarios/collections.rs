@@ -1,16 +1,19 @@
 //! Large collections: their jobs, their moves, and how their nodes come back.
 
 use bytes::Bytes;
+use client::typed::End;
 use client::{Error, Expiry, HashSlot, Server, Start, Update, ValueKind};
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 
 use super::answers::said;
 use super::restores::restore;
+use super::salvage::salvage;
 use super::transactions::another_server;
 use super::*;
 use crate::collections::{
-    Log, check, draw_pool, grow, has_no_nodes, has_only_live_nodes, insist, make_room, read_in, rename_in,
-    under_faults,
+    Log, check, draw_pool, grow, has_no_nodes, has_only_live_nodes, insist, make_room, outgrow_index,
+    read_in, rename_in, under_faults,
 };
 use crate::forks::copy;
 
@@ -381,9 +384,8 @@ fn writes_wait_for_the_jobs_that_they_outrun() {
     });
 }
 
-/// A write can starve beside the jobs of another server. Each write has about 100 round trips.
+/// Each write has about 100 round trips.
 #[test]
-#[should_panic(expected = "a call ended as Unavailable")]
 fn a_server_without_a_cache_gets_its_writes_in_between_the_jobs_of_another() {
     let forgetful = |recipe: &mut Recipe| {
         roomy(recipe);
@@ -470,6 +472,115 @@ fn a_slow_build_keeps_its_nodes_and_a_dead_one_loses_them() {
         require(dead.finish().await == Err(Error::Unavailable), "a build has ended without its nodes")?;
         require(said(read_all(&server, KEY).await)?.1.len() == 1000, "the build lacks keys")
     });
+}
+
+#[test]
+fn a_build_that_is_given_up_frees_its_nodes_before_its_scaffold_expires() {
+    let patient = |recipe: &mut Recipe| {
+        roomy(recipe);
+        recipe.client.timeout = ms(60_000);
+    };
+    play_on_seeds(2, patient, async |pool, Caller { server, .. }| {
+        let mut build = server.build_collection(KEY, b"", None);
+        for number in 0..1000u32 {
+            said(build.push(&number.to_be_bytes(), &[1; 30]).await)?;
+        }
+        require(hidden_keys(&server).await?.len() > 50, "no node has been stored")?;
+        drop(build);
+        has_no_nodes(pool).await
+    });
+}
+
+#[test]
+fn a_delete_of_a_collection_goes_on_when_its_future_is_dropped() {
+    play_roomy(async |pool, server| {
+        kill_all(pool, Role::Mender);
+        fill(&server, KEY).await?;
+        has_only_live_nodes(pool).await?;
+        require(server.delete(KEY).now_or_never().is_none(), "the delete has not had to wait")?;
+        has_no_nodes(pool).await?;
+        require(said(server.get(KEY).await)?.is_none(), "the key is still there")
+    });
+}
+
+#[test]
+fn a_closure_that_swallows_its_errors_has_the_right_answer_without_a_cache() {
+    play_roomy(async |pool, server| {
+        for number in 0..100u8 {
+            said(server.list(KEY, move |list| list.push(End::Back, &[[number; 40]])).await)?;
+        }
+        require(has_only_live_nodes(pool).await?.nodes > 5, "the list is not large")?;
+        let reader = another_server(pool).await?.1.server;
+        let first = reader.list(KEY, |list| Ok(list.get(0).unwrap_or(None))).await;
+        require(first == Ok(Some(vec![0; 40])), "an element has passed for absent")?;
+        let writer = another_server(pool).await?.1.server;
+        said(writer.list(KEY, |list| Ok(_ = list.pop(End::Front, 1))).await)?;
+        require(server.list(KEY, |list| Ok(list.len())).await == Ok(99), "a pop has come to nothing")
+    });
+}
+
+#[test]
+fn nodes_are_found_and_pruned_while_the_index_doubles() {
+    let growing = |recipe: &mut Recipe| {
+        roomy(recipe);
+        outgrow_index(recipe);
+    };
+    play_on_seeds(2, growing, async |pool, Caller { server, .. }| {
+        let mut writes = 0;
+        let has_grown = async || require(server.node().map().level() >= 2, "the index has not grown");
+        while writes < 400 && has_grown().await.is_err() {
+            try_join_all([KEY, FAR_KEY].map(|key| grow(&server, key, 4)))
+                .await
+                .map_err(|it| it.to_string())?;
+            writes += 4;
+            require(read_cold(pool, KEY).await? == writes, "a write is missing")?;
+            pool.world.sleep(ms(50)).await;
+        }
+        has_grown().await?;
+        said(server.put(FAR_KEY, "text").await)?;
+        require(has_only_live_nodes(pool).await?.keys == 2, "nodes count as keys")?;
+        require(read_cold(pool, KEY).await? == writes, "a write is missing")?;
+        said(server.put(KEY, "text").await)?;
+        has_no_nodes(pool).await
+    });
+}
+
+/// The shortest hidden key is the tether, without which the pruner frees all nodes.
+#[test]
+fn a_salvage_that_drops_a_node_or_a_tether_gives_errors_and_no_wrong_answer() {
+    for drops_tether in [false, true] {
+        play_roomy(async move |pool, server| {
+            fill(&server, KEY).await?;
+            has_only_live_nodes(pool).await?;
+            let mut keys = hidden_keys(&server).await?;
+            keys.sort_by_key(Bytes::len);
+            let (bucket, fingerprint) = pool.plan.geometry.locate(&keys[usize::from(!drops_tether)]);
+            for model in pool.network.boxes.iter().filter(|it| has_replica(&server.node().map(), it)) {
+                let state = header_on(pool, model, bucket).ok_or("no record")?.state;
+                let entry = state.parts(fingerprint).next().ok_or("the key is not there")?;
+                pool.auditor.damaged.borrow_mut().push(model.address.clone());
+                scene(!entry.is_in_pieces(), "the value is in pieces")?;
+                flip_two_bits(model, entry.address + u64::from(entry.key_bytes));
+            }
+            let lost = salvage(pool, bucket).await?;
+            require(lost.to_string().contains("unreadable: (a part of a collection"), &format!("{lost}"))?;
+            let is_named = async || {
+                let report = check(pool).await?;
+                require(
+                    report.problems.iter().any(|it| it.contains(KEY)),
+                    "the check does not name the collection",
+                )
+            };
+            pool.eventually(ms(10_000), is_named).await?;
+            let reader = another_server(pool).await?.1.server;
+            let found = read_all(&reader, KEY).await;
+            let is_right =
+                found.as_ref().is_ok_and(|it| drops_tether && it.0 == 80 && Log::default().is_right(it));
+            require(is_right || found == Err(Error::Corrupt), "a read is wrong")?;
+            insist(pool, async |server| server.delete(KEY).await).await?;
+            has_no_nodes(pool).await
+        });
+    }
 }
 
 /// This undoes writes, so it runs without the audit.
