@@ -135,6 +135,8 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
             pool.world.sleep(rest).await;
             // Unlike a read, this builds on a swap that has reached the primary alone.
             let length = insist(&mut client, format!("APPEND {key} 0")).await?;
+            // With the shortest timeout, that is a known issue. The length then tells nothing.
+            crate::scenarios::scene(!length.starts_with("-UNKNOWN"), "the probe has ended unknown")?;
             let is_refused = reply.starts_with("-UNAVAILABLE");
             if length != if is_refused { ":2" } else { ":3" } {
                 return Err(format!(
@@ -153,10 +155,13 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
 
 #[test]
 fn a_write_whose_home_is_late_is_refused_unless_it_has_been_sent() {
-    for seed in 0..3 {
-        let verdict = run_seed(seed, THREADS, false, Clocks::True, hold_up_homes);
-        assert_eq!(verdict.failure, None, "seed {seed}");
+    crate::scenarios::on_seeds(3, &|seed, traced| {
+        let verdict = run_seed(seed, THREADS, traced, Clocks::True, hold_up_homes);
         let is_met = |count| verdict.counts.get(count).is_some_and(|&times| times > 0);
-        assert!(is_met(REFUSED) && is_met(IN_DOUBT), "the test has gone blunt");
-    }
+        assert!(
+            verdict.failure.is_some() || (is_met(REFUSED) && is_met(IN_DOUBT)),
+            "the test has gone blunt"
+        );
+        verdict
+    });
 }

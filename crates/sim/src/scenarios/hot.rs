@@ -22,7 +22,7 @@ pub(super) fn play_with_servers(
     play_with_servers_on_seeds(2, servers, round_trip, script);
 }
 
-fn play_with_servers_on_seeds(
+pub(super) fn play_with_servers_on_seeds(
     seeds: u64,
     servers: usize,
     round_trip: Duration,
