@@ -79,8 +79,6 @@ The simulator shows it with no fault at a round trip of 2 ms: 3 of 1,378 snapsho
 
 ## A long line of transfers
 
-This is open. `no_call_is_refused_in_a_long_line_of_transfers` is expected to fail.
-
 **How it showed.** The load of the last section has a refusal on 9 of 48 seeds. It had as many just before answers waited for the second follower. Any change may move one onto the two seeds of that test.
 So that test now lets a transfer be refused, and no snapshot, and the new one lets no call be. On 5 of the 48 seeds a snapshot is among the refused calls.
 
@@ -98,4 +96,20 @@ Each had stood in its server's line for 1.2 to 1.5 s of its 2 s, and then did no
 | A starved snapshot looks for no more gaps | 21 |
 | No call looks for gaps once it has waited for an eighth of its time | 31 |
 
-One line for all servers, in the order of age, has not been built.
+**Fix.** The lines were unfair: the server that had just won began its next transaction first, and another's line stood still. An intent shows when its transaction was called.
+So a line notes how long a pending rival on its key has waited. For its next eight turns, a head that has waited less first takes a break of 32 round trips.
+
+| rule | seeds | calls in 20 s | refused | slowest 1% | mean of the longest |
+|---|---|---|---|---|---|
+| none | 40 | 726 | 18, on 6 seeds; 8 were snapshots | 1.56 s | 1.80 s |
+| **give way for eight turns** | 40 | 769 | 0 | 1.35 s | 1.51 s |
+| give way for three turns | 40 | 754 | 0 | 1.40 s | 1.55 s |
+| give way for 40 round trips, and remember a wait for 16 times its length | 24 | 780 | 0 | 1.28 s | 1.41 s |
+| no break for a head that has waited 0.7 s | 24 | 729 | 7 | 1.52 s | 1.77 s |
+| a break of up to 12 round trips for each head, the shorter the longer it has waited | 24 | 734 | 3 | 1.49 s | 1.68 s |
+
+**Not kept.** The long memory was best here, and more than halved the rate of an overloaded key on one server, whose own stragglers count as rivals. A dead or slow rival would have done the same for half a minute.
+Now it costs at most eight breaks. With the long memory, two servers lost 2% of their calls at a break of 25 round trips, and 11% at 40. Real processes were not measured.
+
+**Test.** `a_snapshot_is_not_starved_by_transfers` runs 40 seeds where it ran two, with the same limits, and with the limit of 1% that `few_calls_are_refused_in_a_long_line…` had on eight.
+That test and the expected failure are gone. More servers, or longer lines, still have refusals. One line for all servers, in the order of age, has not been built.

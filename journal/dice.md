@@ -47,6 +47,7 @@ An expected failure that only some seeds meet fails when luck cures it, and judg
 | `a_write_is_done_though_the_network_has_just_become_slow` | `most_writes_are_done_though…`, on all 40 seeds, with meta's default patience | At most 65% unknown or refused; 15 of 40. |
 | `a_full_pool_with_the_smallest_boxes_takes_the_largest_delete` | `…_or_refuses_it_whole`, on three pools | Five pools in six refuse, so it has no limit. It now demands that a refusal leaves the key, and a success does not. |
 | `no_increment_waits_for_a_combiner_that_is_cut_off`, which passed on its two seeds | `few_increments_wait_for…`, on six | **This is looser.** After four of 16 stops an increment may be late, if it is done. See below. |
+| `no_call_is_refused_in_a_long_line…`, `few_calls_are_refused…` | `a_snapshot_is_not_starved_by_transfers`, on 40 seeds | [The starvation is cured](bug-transactions-abort-each-other.md#a-long-line-of-transfers). |
 | the sale's seeds 1586, 2156, 242, 6457 and 6126 | the two scripts of `clock_starts.rs`, and five more seeds | Each script was seen to fail with the bug that its seeds had found. Both bugs are planted. |
 
 **A combiner that is cut off.** The old test failed on 2 of 12 seeds with the old dice, and on 6 of 12 with the new. An increment of another server is done only when the combiner is back, after 0.9 s.

@@ -4,12 +4,16 @@
 //! Whoever is at its head for too long leaves it and goes on, and so does whoever has waited for too long
 //! behind such a one. But a line that moves, and is still too long, is **overloaded**. If all left it, they would only
 //! abort each other. So they are refused, and until the line has ended it takes no more than it soon serves.
+//!
+//! The heads of several servers' lines do fight, and the last winner has the best start. So a line that has lately met a
+//! transaction which had waited for longer than its own head [gives way](Places::should_give_way).
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -20,6 +24,9 @@ const SERVED_PER_STUCK_MIN: usize = 4;
 const OVERLOADED_LENGTH_MIN: usize = 32;
 /// An overloaded line keeps this share of what it has served during the longest wait.
 const OVERLOADED_SHARE: usize = 8;
+/// A rival's wait is remembered for this many turns. One that starves seldom gets an intent in to show it. But one that
+/// is slow, or dead, must not hold a line back for long.
+const RIVAL_TURNS: u32 = 8;
 
 #[derive(Default)]
 struct Line {
@@ -27,6 +34,8 @@ struct Line {
     gone: Gone,
     /// Present once it is overloaded.
     length_max: Option<usize>,
+    /// The longest that a rival on this key had waited, and for how many more turns that counts.
+    rival: (Duration, u32),
 }
 
 /// Those who have left the head of a line.
@@ -66,6 +75,16 @@ impl Lines {
         !lines.is_empty() && keys.any(|key| lines.get(key).is_some_and(has_writer))
     }
 
+    /// For one who has met, on `key`, a pending transaction that has `waited` since its call.
+    pub fn note_rival(&self, key: &Bytes, waited: Duration) {
+        if let Some(line) = self.0.borrow_mut().get_mut(key) {
+            let (longest, turns) = line.rival;
+            if turns == 0 || waited >= longest {
+                line.rival = (waited, RIVAL_TURNS);
+            }
+        }
+    }
+
     /// The keys must be distinct. `None` if one of their lines takes no more.
     pub fn join<'a>(&'a self, keys: impl Iterator<Item = &'a Bytes>) -> Option<Places<'a>> {
         let (member, mut keys) =
@@ -96,6 +115,17 @@ impl Places<'_> {
             self.member.waker.set(Some(context.waker().clone()));
             if self.is_first() { Poll::Ready(self.member.streak.get()) } else { Poll::Pending }
         })
+    }
+
+    /// For one whose turn has come: whether a rival on one of its keys is likely to have waited for longer.
+    pub fn should_give_way(&self, waited: Duration) -> bool {
+        let (mut lines, mut has_older) = (self.lines.0.borrow_mut(), false);
+        for &(key, _) in self.keys.borrow().iter() {
+            let (longest, turns) = &mut lines.get_mut(key).expect("it is in this line").rival;
+            has_older |= *turns > 0 && *longest > waited;
+            *turns = turns.saturating_sub(1);
+        }
+        has_older
     }
 
     pub fn note_write(&self) {

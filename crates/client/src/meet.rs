@@ -425,6 +425,8 @@ impl<'a> Errand<'a> {
         let (mut aborts_at, mut last_pulse) = (began + patience, None);
         while let (Verdict::Wait, pulse) = self.settle(intent, host.now() >= aborts_at).await? {
             let now = host.now();
+            let waited_ms = context.clock.now().unix_ms().saturating_sub(intent.note.began_ms);
+            self.shared.lines.note_rival(&intent.key, Duration::from_millis(waited_ms));
             if last_pulse.replace(pulse).is_some_and(|last| last != pulse) {
                 aborts_at = (now + patience).min(began + limit);
             }

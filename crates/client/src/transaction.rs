@@ -52,6 +52,8 @@ const PATIENCE_FACTOR: u32 = 4;
 /// After this many transactions from one [line](crate::line), a break of so many round trips gives other servers a chance.
 const STREAK_MAX: u32 = 6;
 const BREAK_ROUND_TRIPS: u32 = 12;
+/// A line that gives way takes this break, which is long enough for two of its rivals'.
+const GIVE_WAY_ROUND_TRIPS: u32 = 32;
 
 /// A change that only reads takes intents once its keys have changed under it this often. They hold up every writer.
 const SNAPSHOT_ROUNDS_MAX: usize = 8;
@@ -303,11 +305,16 @@ impl Coordinator {
         if host.now() < joined_at + time_left / 4 {
             places.note_short_wait();
         }
+        let take_a_break = async |round_trips| {
+            let pause = self.shared.context().round_trip.get() * round_trips;
+            host.sleep(pause.min(self.errand().time_left()? / 4)).await;
+            Ok::<_, Error>(())
+        };
         match turn {
-            Some(streak) if streak.is_multiple_of(STREAK_MAX) => {
-                let pause = self.shared.context().round_trip.get() * BREAK_ROUND_TRIPS;
-                host.sleep(pause.min(self.errand().time_left()? / 4)).await;
+            Some(_) if places.should_give_way(host.now() - self.began) => {
+                take_a_break(GIVE_WAY_ROUND_TRIPS).await?
             }
+            Some(streak) if streak.is_multiple_of(STREAK_MAX) => take_a_break(BREAK_ROUND_TRIPS).await?,
             Some(_) => {}
             None if places.find_overload() => return Err(Error::Unavailable),
             None => places.step_aside(),

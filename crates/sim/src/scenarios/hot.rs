@@ -394,24 +394,23 @@ fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
     });
 }
 
-/// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few.
+/// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few. The mean call takes a
+/// third of the timeout, most of it in its server's line, so now and then a transfer is refused: docs/known-issues.md.
 #[test]
 fn a_snapshot_is_not_starved_by_transfers() {
-    play_snapshots_and_transfers(2, true);
-}
-
-/// The mean call takes a third of the timeout, most of it in its server's line. About one seed in five has a refusal.
-#[test]
-#[should_panic(expected = "a call ended as Err(Unavailable)")]
-fn no_call_is_refused_in_a_long_line_of_transfers() {
-    play_snapshots_and_transfers(48, false);
-}
-
-#[test]
-fn few_calls_are_refused_in_a_long_line_of_transfers() {
-    play_long_line(8, |calls| {
-        let refused = calls.iter().filter(|call| call.is_refused).count();
-        require(refused * 100 <= calls.len(), &format!("{refused} of {} calls were refused", calls.len()))
+    play_long_line(40, |calls| {
+        let refused = || calls.iter().filter(|call| call.is_refused);
+        require(refused().all(|call| !call.only_reads), "a snapshot was refused")?;
+        require(
+            refused().count() * 100 <= calls.len(),
+            &format!("{} calls were refused", refused().count()),
+        )?;
+        let [snapshots, transfers] = [true, false].map(|only_reads| {
+            let calls = Vec::from_iter(calls.iter().filter(|call| call.only_reads == only_reads));
+            calls[calls.len() * 99 / 100].wait
+        });
+        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
+        require(snapshots < transfers * 5 / 4, &tally)
     });
 }
 
@@ -420,19 +419,6 @@ struct CallInLine {
     wait: Duration,
     only_reads: bool,
     is_refused: bool,
-}
-
-fn play_snapshots_and_transfers(seeds: u64, may_refuse_transfers: bool) {
-    play_long_line(seeds, move |calls| {
-        let is_right = |call: &CallInLine| !call.is_refused || (may_refuse_transfers && !call.only_reads);
-        require(calls.iter().all(is_right), "a call ended as Err(Unavailable)")?;
-        let [snapshots, transfers] = [true, false].map(|only_reads| {
-            let calls = Vec::from_iter(calls.iter().filter(|call| call.only_reads == only_reads));
-            calls[calls.len() * 99 / 100].wait
-        });
-        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
-        require(snapshots < transfers * 5 / 4 || !may_refuse_transfers, &tally)
-    });
 }
 
 /// `judge` gets all calls, the quickest first.
