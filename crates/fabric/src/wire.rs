@@ -90,6 +90,8 @@ pub struct Greeting {
     pub boot: BootId,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
+    /// How many of those, at the end, are in proportion to the region. The others are the same on every box.
+    pub bulk_bytes: u64,
     pub lease_slots: u32,
     /// A flush of changed bytes waits for a disk, and holds up the verbs behind it on its connection.
     pub on_disk: bool,

@@ -10,8 +10,14 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 
-const GREETING: Greeting =
-    Greeting { boot: BootId(1), region_bytes: 0, scratch_bytes: 0, lease_slots: 0, on_disk: false };
+const GREETING: Greeting = Greeting {
+    boot: BootId(1),
+    region_bytes: 0,
+    scratch_bytes: 0,
+    bulk_bytes: 0,
+    lease_slots: 0,
+    on_disk: false,
+};
 
 fn sealed(body: &[u8]) -> Vec<u8> {
     let mut frame = [&[0; PREFIX_BYTES], body].concat();

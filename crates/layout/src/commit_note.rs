@@ -1,203 +1,153 @@
-//! The word that holds a [`Note`]. From the top, and with a mark of three bits above the lowest 22:
+//! The three words that hold one copy of a [`Note`]. A word of zeros says nothing.
 //!
 //! ```text
-//! check 18 | initials 9 | secured | 0 | generation 6 | view 6 | seq 20
-//! check 18 | initials 9 | secured | 1 | generation 6 | view 6 | promise 7 | seq 13      it has promised a later view
+//! height   check 28 | secured | has no state | promise 7 | generation 6 | view 7 | seq 14
+//! choice   check 20 | id 32 | generation 2 | view 2 | seq 8
+//! seq      the secured seq, enciphered by its bucket
 //! ```
 //!
-//! The check's top five bits then change places with bits 17 to 21, and are never all set. Regions may still hold notes of
-//! another layout, in which they are.
-//!
-//! It has only the low bits of a rank, and the check covers all of it. So it is read beside a rank that is near.
-//! A note stays when its bucket moves on, and 64 views or generations later it may pass for a new one. So a word that could
-//! be such a stale note says nothing, and nobody writes one.
+//! The first two have only the low bits of a rank, and their checks cover all of it. So they are read beside a rank that
+//! is near, and say nothing beside any other. The third is read beside any. Damage to it gives a random number, which is
+//! nearly never a seq that the bucket can have reached.
 
-use protocol::{Generation, Heard, Initials, Note, Notes, Rank, Replica, View};
+use protocol::{Choice, Generation, Height, Note, Rank, StateId, View};
 
-use crate::bits::{bits, checksum_words};
+use crate::bits::{bits, checksum_words, words};
 use crate::geometry::{Bucket, Geometry};
 
-/// A [`LocationHint`](crate::LocationHint) has the top of a record's size class here, and no record is so large.
-const MARK: u64 = 0b111 << 22;
-const CHECK_LIMIT: u64 = 31 << 13;
-/// In place of a promise: the note names no state, and its view is the promise.
-const ONLY_PROMISE: u64 = 0;
 /// How many generations a note may be ahead of its reader's map.
 const GENERATIONS_AHEAD: u64 = 3;
-/// How many times further ahead a seq may be in a view that is likely.
-const LAPS_MAX: u64 = 256;
-/// A stale note is known for one within so many times 64 views or generations, and in a bucket's first four million writes.
-const STALE_TURNS_MAX: u64 = 16;
-const STALE_LAPS_MAX: u64 = 4;
-/// How many ranks the search for a bare checksum tries, and in how many views of each of how many generations.
-const SEARCH_RANKS_MAX: u64 = 1 << 22;
-const SEARCH_VIEWS_MAX: u64 = 16;
-const SEARCH_GENERATIONS_MAX: u64 = 128;
+const VIEWS_BEHIND: u64 = 16;
+const VIEWS_AHEAD: u64 = 127 - VIEWS_BEHIND;
+const SEQS_BEHIND: u64 = 1 << 13;
+/// A promise keeps no state that is further behind, for the word might then go out of sight while the promise still counts.
+const SEQS_BEHIND_PROMISE: u64 = 1 << 10;
+/// How far a choice is looked for, whose height has not landed.
+const CHOICES_AHEAD: u64 = 3;
+/// A bucket that takes a state every 30 µs gets this far ahead of a replica in three months.
+const SEQS_AHEAD: u64 = 1 << 38;
 
-/// It lies apart from the slot, in the word for a [`LocationHint`](crate::LocationHint).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CommitNote(pub u64);
+/// One copy. It lies apart from its bucket's slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommitNote(pub [u64; 3]);
+
+/// What keys the words of one bucket.
+#[derive(Clone, Copy)]
+struct Key(u64);
 
 impl CommitNote {
-    /// A promise that is over 7 generations or 15 views ahead of the state takes that state's place.
-    /// The rare note that would pass for a stale one does without its initials.
-    pub fn of(geometry: &Geometry, bucket: Bucket, note: Note) -> CommitNote {
-        let (mut word, view) = CommitNote::pack(geometry, bucket, note);
-        if may_be_stale(geometry, bucket, word, view) {
-            (word, _) = CommitNote::pack(geometry, bucket, Note { initials: Initials::default(), ..note });
-        }
-        let word = exchange(word);
-        CommitNote(word >> 22 << 25 | MARK | bits(word, 0, 22))
+    pub fn from_bytes(bytes: &[u8]) -> CommitNote {
+        let mut words = words(bytes);
+        CommitNote(std::array::from_fn(|_| words.next().unwrap_or(0)))
     }
 
-    /// The check with the fields, and the view that it covers.
-    fn pack(geometry: &Geometry, bucket: Bucket, note: Note) -> (u64, View) {
-        let (Rank { view, seq }, promise) = match pack_promise(note.rank.view, note.promised) {
-            _ if note.promised == note.rank.view => (note.rank, None),
-            Some(promise) if note.rank != Rank::default() => (note.rank, Some(promise)),
-            _ => (Rank { view: note.promised, seq: 0 }, Some(ONLY_PROMISE)),
-        };
-        let seq_bits = seq_bits(promise);
-        let fields = u64::from(note.initials.author) << 35
-            | u64::from(note.initials.is_empty) << 34
-            | u64::from(note.is_secured) << 33
-            | u64::from(promise.is_some()) << 32
-            | bits(view.generation.0, 0, 6) << 26
-            | bits(view.number, 0, 6) << 20
-            | promise.unwrap_or(0) << seq_bits
-            | bits(seq, 0, seq_bits);
-        (check(geometry, bucket, fields, view, seq >> seq_bits) << 43 | fields, view)
+    pub fn to_bytes(self) -> Vec<u8> {
+        self.0.map(u64::to_le_bytes).concat()
     }
 
-    /// Whether it may be a note, and so is no hint.
-    #[inline]
-    pub fn is_marked(self) -> bool {
-        self.0 & MARK == MARK
+    /// For a bucket whose latest state is `near`. A promise that is far from the height's state takes that state's place.
+    pub fn of(geometry: &Geometry, bucket: Bucket, note: Note, near: Rank) -> CommitNote {
+        let key = Key::of(geometry, bucket);
+        let height = if note.height == Height::default() { 0 } else { key.height_word(note.height, near) };
+        let choice = if note.choice.id.is_known() { key.choice_word(note.choice) } else { 0 };
+        CommitNote([
+            height,
+            choice,
+            if note.secured_seq == 0 { 0 } else { key.encipher(note.secured_seq, [0, 1, 2]) },
+        ])
     }
 
-    /// What it says to a reader in `generation`. That is nothing if it is no note of this bucket, or is more than 55 views
-    /// or a million writes ahead of `near`, or far behind that. With a promise, it may be 7,000 writes ahead.
-    ///
-    /// It may be 256 times as many writes ahead in the views that go on while one replica is out: that of `near` and the next
-    /// two, and the first three of `generation`. Allowing that in all would let more noise through.
+    /// What it says to a reader in `generation`, who has heard a state at `near`.
     pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Note {
-        let word = exchange(self.0 >> 25 << 22 | bits(self.0, 0, 22));
-        if !self.is_marked()
-            || word >> 43 >= CHECK_LIMIT
-            || self == Self::bare_checksum(geometry, bucket, near)
-        {
+        if self == CommitNote::default() {
             return Note::default();
         }
-        let complete = |start, count, near: u64, behind| {
-            let lowest = near.saturating_sub(behind);
-            lowest.wrapping_add(bits((word >> start as u32).wrapping_sub(lowest), 0, count))
-        };
-        let promise = (bits(word, 32, 1) == 1).then_some(bits(word, 13, 7));
-        let seq_bits = seq_bits(promise);
-        let seq = if promise == Some(ONLY_PROMISE) { 0 } else { complete(0, seq_bits, near.seq, 1024) };
-        let in_generation_around = |(around, behind): (Generation, u64)| {
-            let generation = Generation(complete(26, 6, around.0, behind));
-            let near_number = if generation == near.generation() { near.view.number } else { 0 };
-            View { generation, number: complete(20, 6, near_number, 8) }
-        };
-        let rank_in = |view: View| {
-            let is_soon_after = |first: View| (first..=first.next().next()).contains(&view);
-            let is_likely = [near.view, generation.first_view()].into_iter().any(is_soon_after);
-            let laps_max = if is_likely && promise != Some(ONLY_PROMISE) { LAPS_MAX } else { 1 };
-            let laps = laps(geometry, bucket, word, view, seq >> seq_bits);
-            let rank = Rank { view, seq: seq.wrapping_add(laps << seq_bits) };
-            let fits = view.generation.0 <= generation.max(near.generation()).0 + GENERATIONS_AHEAD
-                && laps < laps_max
-                && (rank == near || !may_be_stale(geometry, bucket, word, view));
-            fits.then_some(rank)
-        };
-        let around = [(near.generation(), 0), (generation, 63 - GENERATIONS_AHEAD)];
-        let Some(Rank { view, seq }) = around.into_iter().map(in_generation_around).find_map(rank_in) else {
-            return Note::default();
-        };
-        if promise == Some(ONLY_PROMISE) {
-            return Note { promised: view, ..Note::default() };
-        }
+        let (key, [height, choice, seq]) = (Key::of(geometry, bucket), self.0);
+        let height = key.height(height, generation, near).unwrap_or_default();
+        let seq = Some(seq).filter(|&word| word != 0).map(|word| key.encipher(word, [2, 1, 0]));
         Note {
-            rank: Rank { view, seq },
-            initials: Initials { author: bits(word, 35, 8) as u8, is_empty: bits(word, 34, 1) == 1 },
-            is_secured: bits(word, 33, 1) == 1,
-            promised: promise.map_or(view, |promise| unpack_promise(view, promise)),
+            height,
+            choice: key.choice(choice, height.rank, generation, near).unwrap_or_default(),
+            secured_seq: seq.filter(|seq| seq.saturating_sub(near.seq) <= SEQS_AHEAD).unwrap_or(0),
         }
     }
+}
 
-    /// Regions of this format may hold such words where their notes are. A few in a hundred million pass for one.
-    pub fn bare_checksum(geometry: &Geometry, bucket: Bucket, Rank { view, seq }: Rank) -> CommitNote {
-        CommitNote(checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]))
+impl Key {
+    fn of(geometry: &Geometry, bucket: Bucket) -> Key {
+        Key(checksum_words(geometry.seed, [bucket.to_word()]))
     }
 
-    /// Whether it is that of a rank which the bucket may have had before `top`. In a long history it tries only the first
-    /// ranks and the last.
-    pub fn is_bare_checksum(self, geometry: &Geometry, bucket: Bucket, top: Rank) -> bool {
-        let views_of = |generation| {
-            let is_latest = generation == top.generation();
-            let last = if is_latest { top.view.number } else { SEARCH_VIEWS_MAX };
-            ends(last, SEARCH_VIEWS_MAX).map(move |number| View { generation, number })
+    /// The `fields`, which have `width` bits, under a check of them and of `rank`.
+    fn checked(self, fields: u64, width: u32, Rank { view, seq }: Rank) -> u64 {
+        checksum_words(self.0, [fields, width.into(), view.generation.0, view.number, seq]) << width | fields
+    }
+
+    fn height_word(self, Height { rank, is_secured, promised }: Height, near: Rank) -> u64 {
+        let stays_in_sight = near.seq.saturating_sub(rank.seq) <= SEQS_BEHIND_PROMISE
+            && (rank.generation() == promised.generation || rank.view.number <= VIEWS_AHEAD);
+        let (rank, flags) = match pack_promise(rank.view, promised) {
+            Some(promise) if promise == 0 || (stays_in_sight && rank != Rank::default()) => {
+                (rank, u64::from(is_secured) << 8 | promise)
+            }
+            _ => (Rank { view: promised, seq: 0 }, 1 << 7),
         };
-        let views = Vec::from_iter(
-            ends(top.generation().0, SEARCH_GENERATIONS_MAX).map(Generation).flat_map(views_of),
-        );
-        ends(top.seq, SEARCH_RANKS_MAX / views.len() as u64).any(|seq| {
-            views.iter().any(|&view| Self::bare_checksum(geometry, bucket, Rank { view, seq }) == self)
+        self.checked(flags << 27 | low_bits(rank, [6, 7, 14]), 36, rank)
+    }
+
+    fn height(self, word: u64, generation: Generation, near: Rank) -> Option<Height> {
+        let complete = |start: u32, count, lowest: u64| {
+            lowest.wrapping_add(bits((word >> start).wrapping_sub(lowest), 0, count))
+        };
+        let has_state = bits(word, 34, 1) == 0;
+        let seq = if has_state { complete(0, 14, near.seq.saturating_sub(SEQS_BEHIND)) } else { 0 };
+        let rank_from = |lowest: u64| {
+            let generation = Generation(complete(21, 6, lowest));
+            let near_number = if generation == near.generation() { near.view.number } else { 0 };
+            Rank {
+                view: View { generation, number: complete(14, 7, near_number.saturating_sub(VIEWS_BEHIND)) },
+                seq,
+            }
+        };
+        let last = generation.max(near.generation()).0 + GENERATIONS_AHEAD;
+        let mut ranks = [near.generation().0, last.saturating_sub(63)].into_iter().map(rank_from);
+        let rank =
+            ranks.find(|&it| it.generation().0 <= last && self.checked(bits(word, 0, 36), 36, it) == word)?;
+        Some(Height {
+            rank: if has_state { rank } else { Rank::default() },
+            is_secured: bits(word, 35, 1) == 1,
+            promised: unpack_promise(rank.view, bits(word, 27, 7)),
         })
     }
 
-    /// What the notes of some replicas say, beside the slots that were `heard`.
-    pub fn decode_all(
-        geometry: &Geometry,
-        bucket: Bucket,
-        heard: &Heard,
-        notes: impl IntoIterator<Item = (Replica, CommitNote)>,
-    ) -> Notes {
-        let decode = |note: CommitNote| {
-            note.decode(geometry, bucket, heard.group.generation(), heard.top().unwrap_or_default())
+    fn choice_word(self, Choice { rank, id }: Choice) -> u64 {
+        self.checked(u64::from(id.0) << 12 | low_bits(rank, [2, 2, 8]), 44, rank)
+    }
+
+    /// It is nearly always of the `height`'s rank. Otherwise one of the two has landed first.
+    fn choice(self, word: u64, height: Rank, generation: Generation, near: Rank) -> Option<Choice> {
+        let id = Some(StateId(bits(word, 12, 32) as u32)).filter(|id| id.is_known())?;
+        let firsts = [near.view, generation.first_view().max(near.view)];
+        let views = firsts.into_iter().flat_map(|first| [first, first.next(), first.next().next()]);
+        let ahead =
+            views.flat_map(|view| (near.seq..=near.seq + CHOICES_AHEAD).map(move |seq| Rank { view, seq }));
+        let ranks =
+            [height].into_iter().chain(ahead).filter(|&it| low_bits(it, [2, 2, 8]) == bits(word, 0, 12));
+        ranks.map(|rank| Choice { rank, id }).find(|&choice| self.choice_word(choice) == word)
+    }
+
+    /// A Feistel network, so the same `rounds` in the other order undo it.
+    fn encipher(self, word: u64, rounds: [u64; 3]) -> u64 {
+        let round = |word: u64, round| {
+            (word ^ checksum_words(self.0, [round, bits(word, 0, 32)]) << 32).rotate_left(32)
         };
-        notes.into_iter().map(|(replica, note)| (replica, decode(note))).collect()
+        rounds.into_iter().fold(word, round).rotate_left(32)
     }
 }
 
-fn seq_bits(promise: Option<u64>) -> u32 {
-    if promise.is_some() { 13 } else { 20 }
-}
-
-/// The rest of the seq is added, so that a note that has fallen behind in its view never passes for one that is ahead.
-fn check(geometry: &Geometry, bucket: Bucket, fields: u64, view: View, rest_of_seq: u64) -> u64 {
-    let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, fields]);
-    (hash % CHECK_LIMIT + rest_of_seq) % CHECK_LIMIT
-}
-
-/// What must be added to `rest_of_seq` for the check of `word` to hold in `view`.
-fn laps(geometry: &Geometry, bucket: Bucket, word: u64, view: View, rest_of_seq: u64) -> u64 {
-    ((word >> 43) + CHECK_LIMIT - check(geometry, bucket, bits(word, 0, 43), view, rest_of_seq)) % CHECK_LIMIT
-}
-
-/// Whether its check also holds in a view before `view` that has the same low bits.
-fn may_be_stale(geometry: &Geometry, bucket: Bucket, word: u64, view: View) -> bool {
-    let earlier = |own: u64| {
-        ends(own >> 6, STALE_TURNS_MAX)
-            .map(move |turn| turn << 6 | bits(own, 0, 6))
-            .filter(move |&it| it < own)
-    };
-    let in_generation = |it| View { generation: Generation(it), number: bits(view.number, 0, 6) };
-    let views = earlier(view.number).map(|number| View { number, ..view });
-    let mut views = views.chain(earlier(view.generation.0).map(in_generation));
-    views.any(|view| laps(geometry, bucket, word, view, 0) < STALE_LAPS_MAX)
-}
-
-/// The numbers up to `last`, or about `count` of them: the first and the last.
-fn ends(last: u64, count: u64) -> impl Iterator<Item = u64> {
-    let first = (count / 2).min(last);
-    (0..first).chain(last.saturating_sub(count / 2).max(first)..=last)
-}
-
-fn exchange(word: u64) -> u64 {
-    let difference = bits(word, 17, 5) ^ bits(word, 56, 5);
-    word ^ (difference << 17 | difference << 56)
+fn low_bits(Rank { view, seq }: Rank, [generation_bits, number_bits, seq_bits]: [u32; 3]) -> u64 {
+    let view = bits(view.generation.0, 0, generation_bits) << number_bits | bits(view.number, 0, number_bits);
+    view << seq_bits | bits(seq, 0, seq_bits)
 }
 
 /// How far `promised` is ahead of `view`: `generations 3 | views 4`. Views count from the first of a later generation.
@@ -219,7 +169,6 @@ fn unpack_promise(view: View, promise: u64) -> View {
 mod tests {
     use super::*;
     use crate::geometry::PartitionId;
-    use crate::{Extent, Head, LocationHint};
 
     const GEOMETRY: Geometry = Geometry {
         hash_key: [1, 2],
@@ -236,80 +185,83 @@ mod tests {
     }
 
     fn secured(rank: Rank) -> Note {
-        Note { rank, initials: Initials::of(255, true), is_secured: true, promised: rank.view }
+        let height = Height { rank, is_secured: true, promised: rank.view };
+        Note { height, choice: Choice { rank, id: StateId(u32::MAX) }, secured_seq: rank.seq }
+    }
+
+    /// As its writer leaves it, and as a reader finds it who has heard `near`.
+    fn read(bucket: Bucket, note: Note, generation: u64, near: Rank) -> Note {
+        CommitNote::of(&GEOMETRY, bucket, note, note.height.rank).decode(
+            &GEOMETRY,
+            bucket,
+            Generation(generation),
+            near,
+        )
     }
 
     #[test]
     fn a_note_keeps_any_promise_and_its_state_beside_one_that_is_near() {
-        let near = rank(1000, 500, 1 << 40);
-        let chosen = Note { is_secured: false, ..secured(Rank { seq: near.seq + 7000, ..near }) };
+        let near = rank(1000, 50, 1 << 40);
+        let note = secured(Rank { seq: near.seq + 7000, ..near });
         for (generation, number, is_near) in
-            [(1000, 501, true), (1000, 515, true), (1007, 15, true), (1000, 516, false), (1008, 0, false)]
+            [(1000, 51, true), (1000, 65, true), (1007, 15, true), (1000, 66, false), (1008, 0, false)]
         {
             let promised = rank(generation, number, 0).view;
-            let bare = Note { promised, ..Note::default() };
-            for note in [Note { promised, ..chosen }, bare] {
-                let read = CommitNote::of(&GEOMETRY, BUCKET, note).decode(
-                    &GEOMETRY,
-                    BUCKET,
-                    promised.generation,
-                    near,
-                );
-                assert_eq!(read, if is_near { note } else { bare });
+            let bare = Height { promised, ..Height::default() };
+            for height in [Height { promised, ..note.height }, bare] {
+                let found = read(BUCKET, Note { height, ..note }, generation, near);
+                assert_eq!(found.height, if is_near { height } else { bare });
+                assert_eq!(found.secured_seq, note.secured_seq);
             }
         }
     }
 
     #[test]
-    fn a_note_tells_its_rank_beside_one_that_is_near() {
+    fn a_promise_stays_in_sight_while_its_bucket_goes_on_in_an_earlier_view() {
+        let promised = rank(8, 2, 0).view;
+        for (old, base) in
+            [(rank(8, 0, 100), rank(8, 0, 100 + SEQS_BEHIND)), (rank(7, 500, 9), rank(7, 500, 9))]
+        {
+            let note = Note { height: Height { promised, ..secured(old).height }, ..secured(old) };
+            let words = CommitNote::of(&GEOMETRY, BUCKET, note, base);
+            let found = words.decode(&GEOMETRY, BUCKET, Generation(8), rank(8, 0, base.seq + 1));
+            assert_eq!(found.height.promised, promised);
+        }
+    }
+
+    #[test]
+    fn a_note_tells_its_state_beside_one_that_is_near_and_nothing_in_another_bucket() {
         let near = rank(1000, 500, 1 << 40);
-        for noted in [
-            near,
-            rank(1000, 555, near.seq + 1_000_000),
-            rank(1000, 492, near.seq - 1),
-            rank(1100, 2, near.seq),
-        ] {
-            let (note, generation) =
-                (CommitNote::of(&GEOMETRY, BUCKET, secured(noted)), Generation(noted.generation().0 + 60));
-            assert_eq!(note.decode(&GEOMETRY, BUCKET, generation, near), secured(noted));
-            assert_eq!(
-                note.decode(&GEOMETRY, Bucket { index: 8, ..BUCKET }, generation, near),
-                Note::default()
-            );
-            assert_eq!(LocationHint(note.0).extent(noted), None);
+        for noted in
+            [near, rank(1000, 555, near.seq + 8000), rank(1000, 492, near.seq - 1), rank(1100, 2, near.seq)]
+        {
+            let generation = noted.generation().0 + 60;
+            assert_eq!(read(BUCKET, secured(noted), generation, near), secured(noted));
+            let words = CommitNote::of(&GEOMETRY, BUCKET, secured(noted), noted);
+            let elsewhere =
+                words.decode(&GEOMETRY, Bucket { index: 8, ..BUCKET }, Generation(generation), near);
+            assert_eq!(elsewhere, Note::default());
         }
     }
 
     #[test]
-    fn a_note_tells_its_rank_beside_a_replica_that_has_been_out_for_hours() {
+    fn a_note_tells_its_seq_beside_a_replica_that_has_been_out_for_months() {
         let near = rank(7, 500, 1 << 40);
-        for (generation, number) in [(7, 500), (7, 502), (9, 0), (9, 2)] {
-            let read = |seq| {
-                let word = CommitNote::of(&GEOMETRY, BUCKET, secured(rank(generation, number, seq)));
-                word.decode(&GEOMETRY, BUCKET, Generation(9), near).rank
-            };
-            for writes in [2_000_000, 250_000_000] {
-                assert_eq!(read(near.seq + writes), rank(generation, number, near.seq + writes));
-                assert_eq!(read(near.seq - writes), Rank::default());
+        for (generation, number) in [(7, 500), (7, 502), (7, 90_000), (9, 0), (9, 2), (5000, 700)] {
+            for writes in [1, 2_000_000, 250_000_000, 200_000_000_000] {
+                let note = secured(rank(generation, number, near.seq + writes));
+                assert_eq!(read(BUCKET, note, 9000, near).secured_seq, near.seq + writes);
             }
         }
     }
 
     #[test]
-    fn each_bare_checksum_that_passes_for_a_note_is_found_out_and_no_note_is() {
-        let (old, top) = (rank(2, 1, 700), rank(4, 0, 3000));
-        let read = |bucket, near| {
-            CommitNote::bare_checksum(&GEOMETRY, bucket, old).decode(&GEOMETRY, bucket, Generation(70), near)
-        };
-        let buckets = (0..).map(|index| Bucket { index, ..BUCKET });
-        for bucket in buckets.filter(|&it| read(it, top) != Note::default()).take(5) {
-            assert_eq!(read(bucket, old), Note::default());
-            assert!(
-                CommitNote::bare_checksum(&GEOMETRY, bucket, old).is_bare_checksum(&GEOMETRY, bucket, top)
-            );
-            assert!(
-                !CommitNote::of(&GEOMETRY, bucket, secured(old)).is_bare_checksum(&GEOMETRY, bucket, top)
-            );
+    fn a_choice_shows_before_its_height_has_landed() {
+        let near = rank(7, 500, 1 << 40);
+        for chosen in [near, rank(7, 500, near.seq + 3), rank(7, 502, near.seq + 1), rank(9, 1, near.seq + 1)]
+        {
+            let note = Note { choice: secured(chosen).choice, ..secured(rank(2, 0, 5)) };
+            assert_eq!(read(BUCKET, note, 9, near).choice, note.choice);
         }
     }
 
@@ -317,55 +269,43 @@ mod tests {
     fn a_stale_note_never_passes_for_a_new_one_nor_a_new_one_for_stale() {
         let stale = secured(rank(3, 1, 8));
         for (near, new) in [
-            (rank(3, 20, 30), rank(3, 65, 90)),
+            (rank(3, 20, 30), rank(3, 129, 90)),
+            (rank(3, 1, 8 + (1 << 14)), rank(3, 1, 9 + (1 << 14))),
             (rank(5, 0, 9), rank(67, 1, 10)),
             (rank(643, 0, 9), rank(643, 1, 10)),
         ] {
-            for bucket in (0..1_000_000).map(|index| Bucket { index, ..BUCKET }) {
-                let read = |note| {
-                    CommitNote::of(&GEOMETRY, bucket, note)
-                        .decode(&GEOMETRY, bucket, new.generation(), near)
-                        .rank
-                };
-                assert!(read(stale) < near, "beside {near} it reads as {}", read(stale));
-                assert_eq!(read(secured(new)), new);
+            for bucket in (0..100_000).map(|index| Bucket { index, ..BUCKET }) {
+                let found = read(bucket, stale, new.generation().0, near);
+                assert!(
+                    found.height.rank.max(found.choice.rank) < near,
+                    "beside {near} it reads as {found:?}"
+                );
+                assert_eq!(read(bucket, secured(new), new.generation().0, near), secured(new));
             }
         }
     }
 
     #[test]
     fn a_note_outlasts_any_number_of_generations() {
-        let note = CommitNote::of(&GEOMETRY, BUCKET, secured(rank(3, 1, 8)));
-        assert_eq!(
-            note.decode(&GEOMETRY, BUCKET, Generation(1 << 20), rank(2, 0, 7)),
-            secured(rank(3, 1, 8))
-        );
+        assert_eq!(read(BUCKET, secured(rank(3, 1, 8)), 1 << 20, rank(2, 0, 7)), secured(rank(3, 1, 8)));
     }
 
     #[test]
-    fn the_hint_of_the_largest_record_is_no_note() {
-        let extent = Extent { address: ((1 << 39) - 1) * 8, bytes: crate::head::RECORD_BYTES_MAX };
-        let head = Head::Record { extent, external: true, expires: true }.to_word(&GEOMETRY, BUCKET);
-        assert!(!CommitNote(LocationHint::to(head, rank(0, 0, !0)).0).is_marked());
-    }
-
-    #[test]
-    fn a_note_of_the_other_layout_is_no_note() {
-        for check in 0..1 << 24 {
-            let note = CommitNote(check << 40 | 0xff << 17 | 5);
-            assert_eq!(note.decode(&GEOMETRY, BUCKET, Generation(0), rank(0, 0, 5)), Note::default());
-        }
-    }
-
-    /// Pools of this format may have such words where their notes are.
-    #[test]
-    fn the_bare_checksum_of_a_rank_is_no_note() {
-        for seq in 0..1_000_000 {
-            let word = checksum_words(GEOMETRY.seed, [BUCKET.to_word(), 0, 0, seq]);
-            assert_eq!(
-                CommitNote(word).decode(&GEOMETRY, BUCKET, Generation(0), rank(0, 0, seq)),
-                Note::default()
-            );
+    fn a_word_with_a_flipped_bit_says_nothing() {
+        let near = rank(3, 1, 8);
+        for bucket in (0..300).map(|index| Bucket { index, ..BUCKET }) {
+            for (note, bit) in
+                [Note::default(), secured(near)].into_iter().flat_map(|it| (0..192).map(move |bit| (it, bit)))
+            {
+                let mut words = CommitNote::of(&GEOMETRY, bucket, note, near);
+                words.0[bit / 64] ^= 1 << (bit % 64);
+                let left = [
+                    Note { height: Height::default(), ..note },
+                    Note { choice: Choice::default(), ..note },
+                    Note { secured_seq: 0, ..note },
+                ];
+                assert_eq!(words.decode(&GEOMETRY, bucket, near.generation(), near), left[bit / 64]);
+            }
         }
     }
 }

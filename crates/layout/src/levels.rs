@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! heap     segments ... | level 3 | level 2 | level 1
-//! level    for each array: the slots of the new buckets | their location hints
+//! level    for each array: the slots of the new buckets | their commit notes
 //! ```
 //!
 //! So a slot's address is arithmetic, and there is no directory to read or to damage. Level 0 is the arrays that
@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use crate::bits::{bits, majority, thrice};
-use crate::geometry::{Array, Geometry, Plan, SLOT_BYTES, TagHash};
+use crate::geometry::{Array, Geometry, NOTE_BYTES, Plan, SLOT_BYTES, TagHash};
 
 /// A tag's hash has this many bits to spare.
 pub const LEVEL_MAX: u8 = 20;
@@ -55,7 +55,7 @@ impl Geometry {
     }
 
     #[inline]
-    fn level_of(&self, index: u32) -> u8 {
+    pub(crate) fn level_of(&self, index: u32) -> u8 {
         (u32::BITS - (index / self.buckets_per_partition).leading_zeros()) as u8
     }
 
@@ -68,10 +68,18 @@ impl Geometry {
         })
     }
 
+    /// How many buckets of a box come before this one, if they are counted by level, and then by array.
+    pub(crate) fn ordinal(&self, array: Array, index: u32) -> u64 {
+        let added = self.added_at(self.level_of(index));
+        u64::from(self.arrays) * u64::from(added.start)
+            + u64::from(array.0) * added.len() as u64
+            + u64::from(index - added.start)
+    }
+
     /// What one array takes at level 1. It is twice as much at each further level.
     #[inline]
     fn first_level_bytes(&self) -> u64 {
-        (self.array_bytes() + self.location_hints() * 8).next_multiple_of(SLOT_BYTES as u64)
+        (self.array_bytes() + self.notes_bytes()).next_multiple_of(SLOT_BYTES as u64)
     }
 }
 
@@ -79,7 +87,7 @@ impl Geometry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LevelPlace {
     pub array: Array,
-    /// The bucket, and the offset in its slot. `None` among the location hints, and after the last array.
+    /// The bucket, and the offset in its slot. `None` among the notes, and after the last array.
     pub slot: Option<(u32, u32)>,
 }
 
@@ -117,12 +125,12 @@ impl Plan {
             + u64::from(index - self.geometry.added_at(level).start) * SLOT_BYTES as u64
     }
 
-    pub(crate) fn added_location_hint(&self, array: Array, index: u32) -> u64 {
+    pub(crate) fn added_note(&self, array: Array, index: u32) -> u64 {
         let level = self.geometry.level_of(index);
         let slots_bytes = self.geometry.array_bytes() << (level - 1);
         self.level_start(level, array)
             + slots_bytes
-            + u64::from(index - self.geometry.added_at(level).start) * 8
+            + u64::from(index - self.geometry.added_at(level).start) * NOTE_BYTES as u64
     }
 
     /// `None` for an address below the levels of a box that has `level`.

@@ -4,7 +4,6 @@
 //! voucher     the author, in three places that hashes of the bucket and the rank pick, each XORed with another such hash
 //! row         8 words. A hash of the bucket and the rank picks a signature's row, and the author the place in it
 //! signature   another such hash 52 | the author's lowest bits 12
-//! title       four words that a hash of the bucket and the rank picks, and that the author of an empty state CASes
 //! note        the rank of a combiner's attempt, in half a row that its permit picks
 //! ```
 //!
@@ -20,8 +19,6 @@ use crate::geometry::{Bucket, Geometry};
 const AUTHOR_BITS: u32 = 12;
 /// A writer that finds none of its vouchers ends unknown. With this many on each follower, that takes a long stall.
 const VOUCHER_PLACES: u64 = 3;
-/// Likewise for the author of an empty state, which needs one of these to have stayed as it was.
-const TITLE_PLACES: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Roll {
@@ -65,17 +62,6 @@ impl Roll {
     pub fn note_of(self, permit: Permit) -> Option<u64> {
         let bytes = Permit::NOTE_BYTES as u64;
         Some(self.start + permit.0.checked_rem(self.bytes() / bytes)? * bytes)
-    }
-
-    /// The words that the authors of empty states at `rank` race for. No two are the same.
-    pub fn title(self, geometry: &Geometry, bucket: Bucket, rank: Rank) -> impl Iterator<Item = u64> {
-        let Rank { view, seq } = rank;
-        let hash = checksum_words(geometry.seed, [bucket.to_word(), view.generation.0, view.number, seq]);
-        let part_words = self.bytes() / 8 / TITLE_PLACES;
-        (0..TITLE_PLACES).filter_map(move |part| {
-            let place = checksum_words(hash, [part]).checked_rem(part_words)?;
-            Some(self.start + (part * part_words + place) * 8)
-        })
     }
 
     /// `None` if the author is not known, or the box has no room for a roll.

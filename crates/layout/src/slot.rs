@@ -16,10 +16,9 @@
 //! power loss may keep any mix of old and new words. So a swap never publishes a head that the tie it found could
 //! name, whatever the other two words are.
 
-use protocol::{Answer, Rank, Remains, Replica, Vote};
+use protocol::{Answer, Rank, Remains, Vote};
 
-use crate::bits::{RankPacking, bits, checksum_words, class_bytes};
-use crate::commit_note::CommitNote;
+use crate::bits::{RankPacking, bits, checksum_words};
 use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role};
@@ -223,7 +222,11 @@ impl Slot {
     pub fn summary(&self, geometry: &Geometry, bucket: Bucket) -> Option<Summary> {
         if Head::is_folded(self.head) {
             let Head::Folded(rank) = self.sound_head(geometry, bucket)? else { return None };
-            return Some(Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() });
+            // Without its words it may be another bucket's, which only the other replicas can tell.
+            let is_backed =
+                rank == Rank::default() || self.summary == folded_words(geometry, bucket, self.head);
+            return is_backed
+                .then(|| Summary { vote: Vote { rank, promised: rank.view }, ..Summary::default() });
         }
         // The same bit flipped in the head and in the tie would pass, so the head's own check must hold too.
         if self.tied_head(geometry, bucket) != self.head || self.sound_head(geometry, bucket).is_none() {
@@ -300,31 +303,5 @@ impl Slot {
         let nothing =
             || Head::Record { extent, external: false, expires: false }.to_word(geometry, Bucket::default());
         Head::toggle_quarantine(readable.unwrap_or_else(nothing))
-    }
-}
-
-/// Where one replica has its record of a state, written on another: `address / 8: 39 | size class 8 | seq 17`.
-/// Nothing keeps it true. What is read there counts only if that replica's head, read first, names it.
-#[derive(Clone, Copy, Debug)]
-pub struct LocationHint(pub u64);
-
-impl LocationHint {
-    /// The replica that keeps a bucket's hint, and the one that it points into: the followers of a first view.
-    #[inline]
-    pub fn replicas(bucket: Bucket) -> [Replica; 2] {
-        [1, 2].map(|place| Replica::POSITIONS[(bucket.index as usize + place) % 3])
-    }
-
-    /// For the record that the word `head` names.
-    #[inline]
-    pub fn to(head: u64, rank: Rank) -> LocationHint {
-        LocationHint(if Head::is_folded(head) { 0 } else { bits(head, 16, 47) << 17 | bits(rank.seq, 0, 17) })
-    }
-
-    /// `None` if it was made for another state.
-    #[inline]
-    pub fn extent(self, rank: Rank) -> Option<Extent> {
-        (self.0 != 0 && !CommitNote(self.0).is_marked() && bits(self.0, 0, 17) == bits(rank.seq, 0, 17))
-            .then(|| Extent { address: bits(self.0, 25, 39) * 8, bytes: class_bytes(bits(self.0, 17, 8)) })
     }
 }

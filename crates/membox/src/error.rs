@@ -50,6 +50,10 @@ pub enum Error {
     #[error("cannot start a thread: {0}; ask for fewer threads, or raise the limit on processes")]
     Thread(io::Error),
     #[error(
+        "cannot reserve addresses for the scratch space, which takes a quarter of the region's: {0}; see `ulimit -v`"
+    )]
+    Scratch(io::Error),
+    #[error(
         "the device {0} holds something that is not a region of this pool, or a damaged one; name another, or if all \
          on it may be lost, clear it with `daxio --zero --output {0}`"
     )]

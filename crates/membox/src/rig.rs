@@ -66,7 +66,8 @@ impl Rig {
         let mapping = Mapping::new(&file, size_bytes as usize).unwrap();
         let mapping = std::sync::Arc::new(mapping);
         let odometer = Odometer::new(mapping.clone()).into();
-        let rig = Rig { memory: Memory::new(mapping, syncer, false, 0, odometer), file };
+        let scratch = crate::memory::scratch_for(&mapping, false).unwrap();
+        let rig = Rig { memory: Memory::new(mapping, scratch, syncer, false, 0, odometer), file };
         rig.set_key(KEY);
         rig
     }

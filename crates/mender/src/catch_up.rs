@@ -225,7 +225,7 @@ impl Walk<'_> {
             let judge = |leg: &Leg| {
                 let pass = |(offset, heard): (u32, &Option<_>)| {
                     let heard = heard.as_ref()?;
-                    recover::pass_by_slots(step, &leg.task.catch_up, heard, slots.notes(step, offset, heard))
+                    recover::pass_by_slots(step, &leg.task.catch_up, heard, &slots.notes(step, offset, heard))
                 };
                 (0..).zip(&heard).map(|it| pass(it).map_or(Finding::Lags, Finding::Passed)).collect()
             };

@@ -55,6 +55,7 @@ mod pace;
 mod patrol;
 mod placement;
 mod reap;
+mod refill;
 mod refound;
 mod relocate;
 mod requests;
@@ -239,6 +240,7 @@ impl Mender {
             slow::run(leader).boxed_local(),
             tick::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
+            refill::run(leader).boxed_local(),
             relocate::run(leader).boxed_local(),
             grow::run(leader).boxed_local(),
             requests::run(leader).boxed_local(),

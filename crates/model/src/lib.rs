@@ -41,6 +41,8 @@ mod config;
 pub mod council;
 mod coverage;
 pub mod evidence;
+#[cfg(test)]
+mod fold;
 pub mod growth;
 pub mod guard;
 mod hearing;

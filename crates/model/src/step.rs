@@ -122,9 +122,7 @@ impl Steps<'_> {
                 (self.offer)(Act::Violate(Violation::LowCeiling), heard);
             }
             if let Ok(Read::Committed(rank)) = read
-                && heard
-                    .lack(Replica::ALL.into_iter().map(|it| (it, Default::default())).collect(), Some(rank))
-                    .is_none()
+                && heard.lack(&nothing_against(), Some(rank)).is_none()
                 && self.world.holds_state_above(rank)
             {
                 (self.offer)(Act::Violate(Violation::WriteLeftOpen), heard);
@@ -260,4 +258,10 @@ pub fn go_on(world: &mut World, writer: Writer, disk: DiskId, coverage: &Coverag
 fn subsets(set: ReplicaSet) -> impl Iterator<Item = ReplicaSet> {
     let all = (0..16).map(|bits| ReplicaSet::of(|replica| bits & 1 << replica as u8 != 0));
     all.filter(move |&subset| set.includes(subset))
+}
+
+/// No box lies here, so no note says anything, and every box passes.
+fn nothing_against() -> protocol::Evidence {
+    let notes = Replica::ALL.into_iter().map(|it| (it, Default::default())).collect();
+    protocol::Evidence { notes, passed: ReplicaSet::ALL, out: ReplicaSet::ALL }
 }

@@ -8,60 +8,80 @@
 //! show that state or its note, even if one slot has gone back. A step that finds only the note must hear the third.
 //! If the map has given that up, or it is damaged, the state is lost, and only an operator may do without it.
 //!
+//! **Its medium may have forgotten the note too.** The copy in scratch then shows it. Where that copy is lacking, the step
+//! would have to trust one medium alone, so it waits for the third until that is out.
+//!
+//! **Its box may have gone back with its memory,** and kept its connections. Only the [witnesses](crate::witness) can tell,
+//! so both boxes must pass their check again, after the step has read them.
+//!
 //! **The third may hold a write that is still open.** A primary keeps a state that nobody has copied, and whoever hears
 //! it next commits it. That is harmless but for an export: a write from before its announcement has kept nothing, so it
 //! counts as before the [cut](crate::cut), whenever it is committed. No call may therefore miss it after the cut, and
 //! leave it open. A committed state of a later view takes it in, or leaves it out for good.
 
 use crate::agreement::{Heard, Write};
-use crate::note::{Name, Note};
+use crate::note::{Copies, Height, Name, Note};
 use crate::rank::{Rank, View};
 use crate::replica::{PerReplica, Replica, ReplicaSet};
 
 /// What a step has read of a bucket's commit notes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Notes {
-    read: ReplicaSet,
-    notes: PerReplica<Note>,
-}
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Notes(PerReplica<Option<Copies>>);
 
-impl FromIterator<(Replica, Note)> for Notes {
-    fn from_iter<I: IntoIterator<Item = (Replica, Note)>>(each: I) -> Notes {
+impl FromIterator<(Replica, Copies)> for Notes {
+    fn from_iter<I: IntoIterator<Item = (Replica, Copies)>>(each: I) -> Notes {
         let mut all = Notes::default();
-        for (replica, note) in each {
-            (all.read, all.notes[replica]) = (all.read.with(replica), note);
-        }
+        each.into_iter().for_each(|(replica, copies)| all.0[replica] = Some(copies));
         all
     }
 }
 
 impl Notes {
-    fn any(&self, is_wanted: impl Fn(Note) -> bool) -> bool {
-        self.notes.0.into_iter().any(is_wanted)
+    fn each(&self) -> impl Iterator<Item = Note> {
+        self.0.0.iter().flatten().flat_map(Copies::each)
+    }
+
+    /// The replicas with a copy that is as `wanted`.
+    fn on(&self, wanted: impl Fn(Note) -> bool) -> ReplicaSet {
+        ReplicaSet::of(|replica| self.0[replica].is_some_and(|copies| copies.each().any(&wanted)))
     }
 
     /// Whether they show that its primary's note has chosen `state`.
     pub fn name(&self, state: Name) -> bool {
-        self.any(|note| note.names(state))
+        self.0.0.iter().flatten().any(|copies| copies.name(state))
     }
 
     /// Whether they show that a state at `rank` is committed, and [secured](crate::witness).
     pub fn vouch_for(&self, rank: Rank) -> bool {
-        self.any(|note| note.is_secured && (note.rank == rank || note.is_past(rank)))
+        self.each()
+            .any(|Note { height, .. }| height.is_secured && (height.rank == rank || height.is_past(rank)))
     }
 
     /// Those that say more than the slots which were `heard`.
     pub fn beyond(&self, heard: &Heard) -> ReplicaSet {
         let top = heard.top().unwrap_or_default();
-        let says_more =
-            |note: Note| note.rank > top || shows_loss(note, top) || note.promised > heard.lowest_open_view();
-        ReplicaSet::of(|replica| says_more(self.notes[replica]))
+        self.on(|note| {
+            note.height.rank.max(note.choice.rank) > top
+                || shows_loss(note, top)
+                || note.height.promised > heard.lowest_open_view()
+        })
     }
 
     /// The highest view that they have promised.
     pub fn promised(&self) -> View {
-        self.notes.0.into_iter().map(|note| note.promised).max().unwrap_or_default()
+        self.each().map(|note| note.height.promised).max().unwrap_or_default()
     }
+}
+
+/// What a step has to show, besides its slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// The notes that it has read.
+    pub notes: Notes,
+    /// The replicas whose boxes have passed their check since it has read them.
+    pub passed: ReplicaSet,
+    /// The replicas whose connections are refused or broken, or that have been silent for a quarter of the call's timeout.
+    pub out: ReplicaSet,
 }
 
 /// Whether neither of two states can descend from the other, because the one of the later view has not got further.
@@ -74,17 +94,23 @@ fn are_rivals(one: Rank, other: Rank) -> bool {
 /// Whether a call may have answered from a state that the one at `top` leaves out. A state that is only chosen tells that
 /// of its base.
 fn shows_loss(note: Note, top: Rank) -> bool {
-    match note.is_secured {
-        true => note.rank > top || are_rivals(note.rank, top),
-        false => note.rank > Rank { seq: top.seq + 1, ..top },
-    }
+    let Height { rank, is_secured, .. } = note.height;
+    note.secured_seq > top.seq
+        || match is_secured {
+            true => rank > top || are_rivals(rank, top),
+            false => rank > Rank { seq: top.seq + 1, ..top },
+        }
 }
 
 /// What a step must see to before it goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
-    /// It must read the notes of these replicas.
+    /// It must read the notes of these replicas. A damaged one counts as out, so it is enough to try.
     Notes(ReplicaSet),
+    /// The boxes of these replicas must pass their check.
+    Passes(ReplicaSet),
+    /// It must wait for these replicas, until it hears them or they are out.
+    Patience(ReplicaSet),
     /// It must hear the [missing](Heard::missing) replica, unless it has only read the slots too early. There may be none.
     Third,
     /// It must commit a state on the replicas that it has heard, which ends any view that the other one leads.
@@ -107,9 +133,13 @@ impl Heard {
     /// What a step that has heard a quorum still lacks, before it answers from the latest state or builds on it.
     /// `beside_cut` is the committed rank that it would answer from, if an export's cut may have been made.
     #[inline]
-    pub fn lack(&self, notes: Notes, beside_cut: Option<Rank>) -> Option<Lack> {
+    pub fn lack(&self, Evidence { notes, passed, out }: &Evidence, beside_cut: Option<Rank>) -> Option<Lack> {
         let (missing, top) = (self.missing(), self.top()?);
-        let unread = self.sound().minus(notes.read).without(Replica::Incoming);
+        let read = ReplicaSet::of(|replica| notes.0[replica].is_some());
+        let unread = (self.sound() | self.damaged()).minus(read).without(Replica::Incoming);
+        let pair = self.group.pair_in(self.sound());
+        let trusts_one_medium = pair.iter().any(|it| notes.0[it].is_none_or(|it| it.rest_on_medium()));
+        let slow = missing.minus(self.damaged() | *out).without(Replica::Incoming);
         // A later view has begun with a promise of a replica that was heard, or with a new generation.
         let is_open = |rank: Rank| {
             self.lowest_open_view() > rank.view
@@ -119,30 +149,44 @@ impl Heard {
             None
         } else if !unread.is_empty() {
             Some(Lack::Notes(unread))
-        } else if notes.any(|note| shows_loss(note, top) || (note.rank > top && !missing.is_empty())) {
+        } else if notes.each().any(|it| shows_loss(it, top) || (it.height.rank > top && !missing.is_empty()))
+        {
             Some(Lack::Third)
+        } else if trusts_one_medium && !slow.is_empty() {
+            Some(Lack::Patience(slow))
+        } else if !passed.includes(pair) {
+            Some(Lack::Passes(pair.minus(*passed)))
         } else {
             beside_cut.is_some_and(is_open).then_some(Lack::NewState)
         }
     }
 
-    /// A replica whose note shows that a state above all slots was answered from, while a position is unheard. Nothing may
-    /// then take that position's place, for steps that hear three replicas read no notes.
-    pub fn behind_its_note(&self, notes: Notes) -> Option<Replica> {
+    /// A replica to take out, because a note shows that a state above all slots was answered from, while a position is
+    /// unheard. Nothing may then take that position's place, for steps that hear three replicas read no notes.
+    /// If only a damaged replica's note shows it, nobody knows which of the others has forgotten, and either will do.
+    pub fn behind_its_note(&self, notes: &Notes) -> Option<Replica> {
         let top = self.top().filter(|_| self.sound().without(Replica::Incoming).len() < 3)?;
-        self.sound().iter().find(|&replica| shows_loss(notes.notes[replica], top))
+        let showing = notes.on(|note| shows_loss(note, top));
+        let suspects = if (showing & self.damaged()).is_empty() { showing } else { ReplicaSet::ALL };
+        let mut sound = [showing, suspects].into_iter().flat_map(|it| (it & self.sound()).iter());
+        sound.next()
     }
 
     /// The note that the incoming replica must [inherit](Note::inheriting) before it takes over, because one of the two
     /// that stay may lack its state.
-    pub fn heirs_note(&self, notes: Notes) -> Option<Note> {
+    pub fn heirs_note(&self, notes: &Notes) -> Option<Note> {
         let held = self.vote(Replica::Incoming)?.rank;
-        let secured = notes.notes.0.into_iter().filter(|note| note.is_secured && note.rank <= held);
-        let note = secured.max_by_key(|note| note.rank)?;
-        let holders = self.holding(|vote| vote.rank >= note.rank);
+        let secured = notes.each().filter(|note| note.height.is_secured && note.height.rank <= held);
+        let latest = secured.max_by_key(|note| (note.height.rank, note.choice.rank == note.height.rank));
+        let Note { height, choice, .. } = latest.unwrap_or_default();
+        let secured_seq = notes.each().map(|note| note.secured_seq).filter(|&seq| seq <= held.seq).max()?;
+        let choice = if choice.rank == height.rank { choice } else { Default::default() };
+        let note = Note { height, choice, secured_seq };
+        let holders = self.holding(|vote| vote.rank >= height.rank && vote.rank.seq >= secured_seq);
         let may_lack = |it: Replica| self.group.at(it).len() == 1 && !holders.contains(it);
-        let is_due = Replica::POSITIONS.into_iter().any(may_lack);
-        (is_due && notes.notes[Replica::Incoming].rank < note.rank).then_some(note)
+        let lacks_it =
+            notes.0[Replica::Incoming].unwrap_or_default().each().any(|it| it.inheriting(note) != it);
+        (Replica::POSITIONS.into_iter().any(may_lack) && lacks_it).then_some(note)
     }
 
     /// Whether the second follower was not heard with the state at `rank`, or a later one of its view.

@@ -111,6 +111,13 @@ impl Group {
         !set.includes(self.members | ReplicaSet::ALL.without(Replica::Incoming))
     }
 
+    /// The replicas on which a step rests that has heard only `set`, if that has no more than two positions.
+    #[inline]
+    pub fn pair_in(self, set: ReplicaSet) -> ReplicaSet {
+        let set = set.without(Replica::Incoming);
+        if set.len() < 3 { set & self.active } else { ReplicaSet::EMPTY }
+    }
+
     /// The position that makes the states of `view`. Buckets take turns, which spreads that work over the boxes.
     #[inline]
     pub fn primary(self, view: View) -> Replica {

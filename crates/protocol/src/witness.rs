@@ -5,7 +5,8 @@
 //! three replicas, or the witnesses can expose a holder that lacks it. No clock and no mender takes part.
 //!
 //! 1. **Check.** On each new connection to a box, read the notes and then the notch ([`Check`]). The connection
-//!    **passes** unless a note is higher. A box cannot go back without breaking it, so a [`Pass`] lasts as long as it does.
+//!    **passes** unless a note is higher. A box that goes back with its memory may keep a silent connection, so each step
+//!    that rests on two boxes, or raises a notch, first has its [`Pass`] [confirmed](Check::confirms).
 //! 2. **Use.** Only a connection that has passed counts as one of two, or changes the notch. Any counts among three.
 //! 3. **Secure.** Before anything is concluded from two boxes, do this on each, once both have flushed what it rests on:
 //!    raise the notch, note it, and get one more reply ([`Securing`]). That reply shows that the box had not gone back,
@@ -252,6 +253,11 @@ impl Check {
         }
     }
 
+    /// Whether a connection still passes, which had `seen` a notch before it read this one.
+    pub fn confirms(self, notch: Option<Notch>, seen: Notch) -> bool {
+        self.conclude(notch).pass().is_some_and(|pass| pass.0 >= seen)
+    }
+
     /// For a damaged notch, on a connection that had passed before and has last `seen` that one. The result must be noted,
     /// and then its [ceiling](Notch::ceiling) replaces the notch, which may have been raised beyond all notes.
     pub fn mend(self, seen: Notch) -> Option<Notch> {
@@ -344,6 +350,8 @@ pub struct Securing {
     /// The notch has risen since this began, by whose hand does not matter.
     is_raised: bool,
     noted: Option<Notch>,
+    /// The highest note that it has met on a witness.
+    met: Notch,
     is_confirmed: bool,
 }
 
@@ -357,6 +365,7 @@ impl Securing {
             is_fresh: false,
             is_raised: false,
             noted: None,
+            met: Notch::default(),
             is_confirmed: false,
         }
     }
@@ -375,12 +384,16 @@ impl Securing {
         self.seen
     }
 
+    fn must_turn(&self) -> bool {
+        self.seen.page < self.page_needed || (!self.is_raised && self.seen.count == Notch::COUNT_MAX)
+    }
+
     /// What to do next.
     pub fn order(&self) -> Order {
         let from = self.seen;
-        if from.page < self.page_needed || (!self.is_raised && from.count == Notch::COUNT_MAX) {
+        if self.must_turn() {
             return match self.noted {
-                _ if !self.is_fresh => Order::Read,
+                _ if !self.is_fresh || self.met > from => Order::Read,
                 Some(noted) if noted.page == from.page => Order::Raise { from, to: from.turned() },
                 _ => Order::Note(from),
             };
@@ -398,15 +411,20 @@ impl Securing {
 
     /// Takes in what the read or the CAS of the last order has found.
     pub fn found(&mut self, notch: Option<Notch>) -> Result<(), GoneBack> {
-        let notch = notch.filter(|&notch| notch >= self.seen).ok_or(GoneBack)?;
+        let notch = notch.filter(|&notch| notch >= self.seen.max(self.met)).ok_or(GoneBack)?;
         match self.order() {
             Order::Raise { from, to } if notch == from => (self.seen, self.is_raised) = (to, true),
-            Order::Read if self.is_fresh => self.is_confirmed = true,
+            Order::Read if self.is_fresh && !self.must_turn() => self.is_confirmed = true,
             // A CAS that had only guessed may have lost to a raise from before this began.
             _ => (self.seen, self.is_raised) = (notch, self.is_fresh),
         }
         self.is_fresh = true;
         Ok(())
+    }
+
+    /// Takes in what a witness had before the last order. The box must then show as much, or it has gone back since its check.
+    pub fn meet(&mut self, note: Notch) {
+        self.met = self.met.max(note);
     }
 
     /// Takes in that `boxes` have flushed the note of the last order, or a higher one. Returns whether they are enough.

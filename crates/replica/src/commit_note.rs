@@ -3,40 +3,23 @@
 //! A note that names a state as secured also spares its readers that work. Should one holder be lost, they need not
 //! copy it to a box that may have no room.
 
-use std::cell::Cell;
-
-use fabric::Flush;
 use futures::future::try_join_all;
-use layout::{CommitNote, LocationHint, SLOT_BYTES, Slot, Tier};
-use protocol::{Heard, Initials, Note, Objection, Rank, Replica, ReplicaSet, View};
+use layout::{CommitNote, Tier};
+use protocol::{Heard, Note, Objection, Rank, Replica, ReplicaSet, View};
 
 pub(crate) use crate::note_word::{Asked, ask, read, seen};
-use crate::note_word::{decode, place, refresh};
+use crate::note_word::{copies, place, refresh};
 use crate::step::{Fault, Step};
 use crate::twin::{self, Identity};
 use crate::voucher::has_voucher;
-
-/// A step that has only lost a race is seldom this many states behind a note.
-const RACE_SEQS_MAX: u64 = 64;
 
 /// Has the primary's note choose `state`, and no twin of it. If the note is past it, a voucher must show its choice.
 pub(crate) async fn choose(step: &Step, state: Identity) -> Result<(), Fault> {
     let (name, primary) = (state.name(), step.group().primary(state.mark.rank.view));
     step.require_leases()?;
     step.insist_also_on(primary.into());
-    let was_named = Cell::new(false);
-    let noted = change(step, primary.into(), name.rank, |note| {
-        was_named.set(note.names(name));
-        note.naming(name, false)
-    });
-    let (signs_first, ()) = futures::try_join!(twin::sign_on_primary(step, state), noted)?;
-    if was_named.get() && signs_first {
-        // Whoever made that choice has signed too. So it may have been that of a twin with the same initials.
-        Box::pin(twin::rule_out_on_primary(step, state)).await?;
-    }
-    let word = step.sights.borrow()[primary].note.ok_or(Fault::Silent)?;
-    let needs_voucher =
-        decode(step, word, name.rank).is_past(name.rank) && name.initials != Initials::default();
+    change(step, primary.into(), name.rank, |note| note.naming(name, false)).await?;
+    let needs_voucher = copies(step, primary, name.rank).ok_or(Fault::Silent)?.need_voucher(name);
     if !needs_voucher || has_voucher(step, state).await { Ok(()) } else { Err(Fault::Raced) }
 }
 
@@ -49,7 +32,9 @@ pub(crate) async fn choose_base(step: &Step, rank: Rank) -> Result<(), Fault> {
 /// `state` must have been secured. When this ends, its note or a later one is durable where it is needed.
 pub(crate) async fn leave(step: &Step, state: Identity) -> Result<(), Fault> {
     let name = state.name();
-    change(step, takers(step, name.rank)?, name.rank, |note| note.naming(name, true)).await
+    let takers = takers(step, name.rank)?;
+    let has_changed = change(step, takers, name.rank, |note| note.naming(name, true)).await?;
+    if has_changed { step.check_afresh(step.group().pair_in(takers)).await } else { Ok(()) }
 }
 
 /// [Leaves](leave) the notes of `state`, if one that the step has read shows it secured. Returns whether one does.
@@ -67,9 +52,11 @@ pub(crate) async fn pass_on(step: &Step, state: Identity) -> Result<bool, Fault>
 /// Whether a note that the step has read, and that would have to name `state`, has promised a later view instead.
 pub(crate) fn is_too_late_for(step: &Step, state: Identity) -> Result<bool, Fault> {
     let name = state.name();
-    let mut words = takers(step, name.rank)?.iter().filter_map(|taker| step.sights.borrow()[taker].note);
-    Ok(words
-        .any(|word| matches!(decode(step, word, name.rank).naming(name, true), Err(Objection::Promised(_)))))
+    let mut notes = takers(step, name.rank)?
+        .iter()
+        .filter_map(|taker| copies(step, taker, name.rank))
+        .flat_map(|it| it.each());
+    Ok(notes.any(|note| matches!(note.naming(name, true), Err(Objection::Promised(_)))))
 }
 
 /// Has the notes of `replicas` promise `view`, which is to begin from the state at `base`.
@@ -78,14 +65,15 @@ pub(crate) async fn promise(step: &Step, replicas: ReplicaSet, view: View, base:
         return Ok(());
     }
     let name = identify(step, replicas, base).await?.name();
-    change(step, replicas, Rank { view, ..base }, |note| note.promising(view, name)).await
+    change(step, replicas, base, |note| note.promising(view, name)).await?;
+    step.check_afresh(step.group().pair_in(replicas)).await
 }
 
 /// Gives the incoming replica the [note that it lacks](Heard::heirs_note), if the step has read one.
 pub(crate) async fn hand_down(step: &Step) -> Result<(), Fault> {
-    let Some(secured) = step.heard().heirs_note(seen(step)) else { return Ok(()) };
+    let Some(secured) = step.heard().heirs_note(&seen(step)) else { return Ok(()) };
     let top = step.judge(Heard::top).unwrap_or_default();
-    change(step, Replica::Incoming.into(), top, |note| Ok(note.inheriting(secured))).await
+    change(step, Replica::Incoming.into(), top, |note| Ok(note.inheriting(secured))).await.map(drop)
 }
 
 pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {
@@ -104,55 +92,65 @@ pub(crate) async fn identify(step: &Step, replicas: ReplicaSet, rank: Rank) -> R
     notes.hear(step).await.map(|()| state)
 }
 
-/// Applies `rule` to the notes of `replicas`, for a state at `rank`. It changes none if one is seen to object.
+/// Applies `rule` to both copies of the notes of `replicas`, beside the state at `near`. It changes none if one is seen to object.
+/// Returns whether any was not as the rule wants.
 async fn change(
     step: &Step,
     replicas: ReplicaSet,
-    rank: Rank,
+    near: Rank,
     rule: impl Fn(Note) -> Result<Note, Objection>,
-) -> Result<(), Fault> {
+) -> Result<bool, Fault> {
     read(step, replicas).await?;
-    let mut open = replicas;
+    let (mut open, mut has_changed) = (replicas, false);
     // Each race is lost to another word, and the step has a deadline.
     while !open.is_empty() {
         let mut swaps = Vec::new();
         for replica in open.iter() {
-            let word = step.sights.borrow()[replica].note.ok_or(Fault::Silent)?;
-            let note = decode(step, word, rank);
-            if rule(note).is_err() && note.rank.seq > rank.seq + RACE_SEQS_MAX {
-                // The word may be no note.
-                step.call_mender(replica);
-            }
-            match rule(note) {
-                Ok(new) if new == note => {}
-                Ok(new) => swaps.push(swap(step, replica, word, new)),
-                Err(Objection::Twin) => return Err(Box::pin(twin::meet(step, note.rank)).await),
+            let notes = copies(step, replica, near).ok_or(Fault::Silent)?.each();
+            match notes.map(|old| Ok((old, rule(old)?))).collect::<Result<Vec<_>, _>>() {
+                Ok(changes) if changes.iter().all(|(old, new)| old == new) => {}
+                Ok(changes) => swaps.push(swap(step, replica, changes, near)),
+                Err(Objection::Twin) => return Err(Box::pin(twin::meet(step, near)).await),
                 Err(Objection::Ahead) => return Err(Fault::Raced),
                 Err(Objection::Promised(view)) => {
                     return Box::pin(show_promise(step, replica, view)).await.and(Err(Fault::Raced));
                 }
             }
         }
+        has_changed |= !swaps.is_empty();
         open = try_join_all(swaps).await?.into_iter().flatten().fold(ReplicaSet::EMPTY, ReplicaSet::with);
     }
-    Ok(())
+    Ok(has_changed)
 }
 
-/// Returns the replica if the CAS has lost.
-async fn swap(step: &Step, replica: Replica, old: CommitNote, new: Note) -> Result<Option<Replica>, Fault> {
-    let ((lease, address), own) = (place(step, replica)?, CommitNote::of(step.geometry(), step.bucket, new));
-    let cas = lease.link.cas(address, old.0, own.0, Flush::Yes);
-    // Once all replicas have a state of a later view, a location hint may have replaced the note that would have objected.
-    let may_be_hint = !old.is_marked() && replica == LocationHint::replicas(step.bucket)[0];
-    let slot_address = step.route(replica)?.address;
-    let slot = may_be_hint.then(|| lease.link.read(slot_address, SLOT_BYTES, Flush::Yes));
-    let found = CommitNote(step.word(replica, cas).await?);
-    step.sights.borrow_mut()[replica].note = Some(if found == old { own } else { found });
-    if let Some(slot) = slot {
-        let held = Slot::from_bytes(step.answer(replica, &slot).await?).summary(step.geometry(), step.bucket);
-        held.is_none_or(|held| held.rank().view <= new.promised).then_some(()).ok_or(Fault::Raced)?;
+/// Sends a CAS for each word that differs. `changes` has what each copy says, and what it is to say. Returns the replica
+/// if one has lost.
+async fn swap(
+    step: &Step,
+    replica: Replica,
+    changes: Vec<(Note, Note)>,
+    near: Rank,
+) -> Result<Option<Replica>, Fault> {
+    let ((lease, array), mut words) = (place(step, replica)?, step.words(replica).ok_or(Fault::Silent)?);
+    let mut sent = Vec::new();
+    for (copy, ((address, old, flush), (before, after))) in
+        words.each(lease, array, step.bucket.index).zip(changes).enumerate()
+    {
+        let new = CommitNote::of(step.geometry(), step.bucket, after, near);
+        for word in (0..3).filter(|&word| before.changes(after)[word]) {
+            let cas = lease.link.cas(address + word as u64 * 8, old.0[word], new.0[word], flush);
+            sent.push((copy, word, new.0[word], cas));
+        }
     }
-    Ok((found != old).then_some(replica))
+    let mut has_lost = false;
+    for (copy, word, new, cas) in sent {
+        let found = step.word(replica, cas).await?;
+        let held = if copy == 0 { &mut words.durable } else { words.volatile.get_or_insert_default() };
+        has_lost |= found != held.0[word];
+        held.0[word] = if found == held.0[word] { new } else { found };
+    }
+    step.note_words(replica, words);
+    Ok(has_lost.then_some(replica))
 }
 
 /// Gives a replica's slot the promise that its note has, so that steps which read no notes see that view change through.
@@ -182,9 +180,7 @@ pub async fn is_noted(step: &Step, rank: Rank) -> bool {
 pub(crate) async fn has_note(step: &Step, rank: Rank) -> bool {
     let primary = step.group().primary(rank.view);
     let is_heard = step.willing().contains(primary) && refresh(step, primary).await.is_ok();
-    let word = step.sights.borrow()[primary].note.filter(|_| is_heard);
-    let note = word.map(|word| decode(step, word, rank)).unwrap_or_default();
-    note.is_secured
-        && note.rank == rank
-        && identify(step, ReplicaSet::EMPTY, rank).await.is_ok_and(|state| note.names(state.name()))
+    let Some(note) = copies(step, primary, rank).filter(|_| is_heard) else { return false };
+    note.secure(Identity::unknown(rank).name())
+        && identify(step, ReplicaSet::EMPTY, rank).await.is_ok_and(|state| note.secure(state.name()))
 }

@@ -27,8 +27,14 @@ impl Step {
     pub fn legacy(&self) -> Legacy {
         let sights = self.sights.borrow();
         let sight = |replica: Replica| {
-            let Sight { slot, summary, record, note, .. } = &sights[replica];
-            Sight { slot: *slot, summary: *summary, record: record.clone(), note: *note, ..Sight::default() }
+            let Sight { slot, summary, record, words, .. } = &sights[replica];
+            Sight {
+                slot: *slot,
+                summary: *summary,
+                record: record.clone(),
+                words: words.clone(),
+                ..Sight::default()
+            }
         };
         Legacy {
             era: Rc::downgrade(self.era()),

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Link};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use layout::{BoxId, Map, Series};
 use protocol::witness::{Check, Order, Pass, Secured, Securing};
 use protocol::{BoxSet, Notch, Verdict, Witnesses};
@@ -38,6 +38,23 @@ impl Reading {
     }
 }
 
+fn begin_check(map: &Map, box_id: BoxId, link: &Link) -> (Series, Check) {
+    let (series, member) = map.series(box_id).zip(map.member(box_id)).expect("it is a member");
+    (series, Check::begin(member.witnesses, member.is_cleared(link.greeting().boot)))
+}
+
+fn ask_notes(
+    series: Series,
+    witnesses: &[Witness],
+    flush: Flush,
+) -> impl Stream<Item = (BoxId, Result<u64, Broken>)> + Unpin + use<> {
+    let read = |&(witness, link): &Witness| {
+        let word = link.read(series.note_address(), 8, flush);
+        async move { (witness, word.word().await) }
+    };
+    FuturesUnordered::from_iter(witnesses.iter().map(read))
+}
+
 /// Reads the notes of `witnesses`, and then the notch at `link`. `box_id` must be a member.
 pub async fn check(
     host: &(dyn Host + 'static),
@@ -46,12 +63,8 @@ pub async fn check(
     witnesses: &[Witness<'_>],
     patience: Patience,
 ) -> Result<Reading, Broken> {
-    let (series, member) = map.series(box_id).zip(map.member(box_id)).expect("it is a member");
-    let mut check = Check::begin(member.witnesses, member.is_cleared(link.greeting().boot));
-    let read = async |&(witness, link): &Witness<'_>| {
-        (witness, link.read(series.note_address(), 8, Flush::Yes).word().await)
-    };
-    let mut reads = FuturesUnordered::from_iter(witnesses.iter().map(read));
+    let (series, mut check) = begin_check(map, box_id, link);
+    let mut reads = ask_notes(series, witnesses, Flush::Yes);
     let (mut notes, mut until) = (BTreeMap::new(), host.now() + patience.for_enough);
     while let Some(Some((witness, word))) = host.timeout(until.saturating_sub(host.now()), reads.next()).await
     {
@@ -94,6 +107,27 @@ impl Passed {
         self.seen.get()
     }
 
+    /// Whether the box still passes. `link` may be the second connection of the same lease.
+    ///
+    /// The notch travels with the notes, so it may be behind one only because others have raised both since.
+    pub async fn check_again(
+        &self,
+        map: &Map,
+        (box_id, link): (BoxId, &Link),
+        witnesses: &[Witness<'_>],
+    ) -> Result<(), Failure> {
+        let ((series, mut check), seen) = (begin_check(map, box_id, link), self.seen());
+        let read_notch = || link.read(Series::NOTCH_ADDRESS, 8, Flush::No);
+        let (early, mut notes) = (read_notch(), ask_notes(series, witnesses, Flush::No));
+        while !check.is_enough() {
+            let (witness, word) = notes.next().await.ok_or(Failure::Witnesses)?;
+            check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
+        }
+        let passes =
+            |word: Result<u64, Broken>| check.confirms(word.ok().and_then(|it| series.notch(it)), seen);
+        (passes(early.word().await) || passes(read_notch().word().await)).then_some(()).ok_or(Failure::Box)
+    }
+
     /// Makes every image from before this call fail its check. `in_reach` are some of `witnesses`.
     pub async fn secure(
         &self,
@@ -127,7 +161,8 @@ impl Passed {
             let found = match order {
                 Order::Done(secured) => return Ok(secured),
                 Order::Note(notch) => {
-                    self.note_on(in_reach, notch, |boxes| securing.noted(boxes)).await?;
+                    let met = self.note_on(in_reach, notch, |boxes| securing.noted(boxes)).await?;
+                    securing.meet(met);
                     continue;
                 }
                 Order::Read => link.read(Series::NOTCH_ADDRESS, 8, Flush::Yes).word().await,
@@ -165,19 +200,22 @@ impl Passed {
         Some(known.ceiling())
     }
 
+    /// Returns the highest note that those who were enough now have.
     async fn note_on(
         &self,
         in_reach: &[Witness<'_>],
         notch: Notch,
         mut is_enough: impl FnMut(BoxSet) -> bool,
-    ) -> Result<(), Failure> {
-        let note = async |&witness| self.note(witness, notch).await.then_some(witness.0);
+    ) -> Result<Notch, Failure> {
+        let note = async |&witness| Some((self.note(witness, notch).await?, witness.0));
         let mut notes = FuturesUnordered::from_iter(in_reach.iter().map(note));
-        let mut done = BoxSet::EMPTY;
+        let (mut done, mut highest) = (BoxSet::EMPTY, notch);
         while !is_enough(done) {
-            done = done | notes.next().await.ok_or(Failure::Witnesses)?.into_iter().collect();
+            if let Some((note, witness)) = notes.next().await.ok_or(Failure::Witnesses)? {
+                (done, highest) = (done.with(witness), highest.max(note));
+            }
         }
-        Ok(())
+        Ok(highest)
     }
 
     /// Returns the word that the CAS has found. That shows `from` only if it has won.
@@ -192,8 +230,8 @@ impl Passed {
         }
     }
 
-    /// Returns whether the witness now has that note, or a higher one. It changes no word that is not a note of this series.
-    async fn note(&self, (witness, link): Witness<'_>, notch: Notch) -> bool {
+    /// Returns what the witness now has, if that is this note or a higher one. It changes no word that is not a note of this series.
+    async fn note(&self, (witness, link): Witness<'_>, notch: Notch) -> Option<Notch> {
         let (address, new) = (self.series.note_address(), self.series.word(witness, notch));
         let is_lower = |&word: &u64| self.series.note(witness, word).is_some_and(|note| note < notch);
         let mut expected = self.notes.borrow().get(&witness).copied().filter(is_lower);
@@ -205,13 +243,13 @@ impl Passed {
             };
             // Nobody may wait for the answer of a slow witness, and the next guess must be right all the same.
             self.notes.borrow_mut().extend(expected.map(|_| (witness, new)));
-            let Ok(found) = ticket.word().await else { return false };
+            let found = ticket.word().await.ok()?;
             if expected == Some(found) {
-                return true;
+                return Some(notch);
             }
             self.notes.borrow_mut().insert(witness, found);
             if !is_lower(&found) {
-                return self.series.note(witness, found).is_some();
+                return self.series.note(witness, found);
             }
             expected = Some(found);
         }
@@ -226,7 +264,7 @@ impl Passed {
         };
         self.notes.borrow_mut().insert(witness, word);
         match self.series.note(witness, word) {
-            Some(note) => note >= notch || self.note((witness, link), notch).await,
+            Some(note) => note >= notch || self.note((witness, link), notch).await.is_some(),
             None => {
                 let new = self.series.word(witness, notch);
                 self.notes.borrow_mut().insert(witness, new);

@@ -3,8 +3,10 @@
 use layout::Tier;
 use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
-pub use crate::note_word::{erase_false as erase_false_notes, erase_given_up as erase_given_up_notes};
+pub use crate::note_word::erase_given_up as erase_given_up_notes;
+use crate::note_word::read_beside_damage;
 use crate::place::Placement;
+pub use crate::refill::refill_notes;
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Step};
@@ -26,7 +28,7 @@ pub enum Progress {
 
 /// Passes a bucket on its slots alone, if it can.
 /// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
-pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: Notes) -> Option<Passed> {
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: &Notes) -> Option<Passed> {
     let are_in_order = heard.behind_its_note(notes).is_none() && heard.heirs_note(notes).is_none();
     match catch_up.need(&step.partition().membership, heard) {
         Ok(Need::Nothing(passed)) if are_in_order => Some(passed),
@@ -51,7 +53,7 @@ pub async fn catch_up(
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
             Need::Nothing(passed) => {
                 if target == Replica::Incoming {
-                    erase_false_notes(step).await?;
+                    commit_note::read(step, step.judge(Heard::sound)).await?;
                     commit_note::hand_down(step).await?;
                 }
                 return Ok(Progress::Passed(passed));
@@ -100,7 +102,8 @@ pub async fn quarantine_if_behind_note(step: &Step) -> Result<(), Fault> {
         return Ok(());
     }
     commit_note::read(step, sound).await?;
-    let behind = || step.heard().behind_its_note(commit_note::seen(step));
+    read_beside_damage(step).await?;
+    let behind = || step.heard().behind_its_note(&commit_note::seen(step));
     if behind().is_some() {
         // The state may be behind a flipped bit.
         Box::pin(restore(step)).await?;
@@ -109,7 +112,6 @@ pub async fn quarantine_if_behind_note(step: &Step) -> Result<(), Fault> {
         step.ask(sound);
         step.hear(sound).await;
         (step.reachable() & step.judge(Heard::sound)).includes(sound).then_some(()).ok_or(Fault::Silent)?;
-        Box::pin(erase_false_notes(step)).await?;
     }
     match behind() {
         Some(replica) => quarantine(step, replica).await,
@@ -203,7 +205,7 @@ async fn earmark_repair(step: &Step) -> Result<Vec<Earmark>, Fault> {
     let state = &record.header.state;
     let lagging = step.heard().holding(|vote| vote.rank < latest) & step.group().active();
     let mut earmarks = Vec::new();
-    for replica in (lagging | step.heard().damaged()).iter().filter(|_| !state.entries.is_empty()) {
+    for replica in (lagging | step.heard().damaged()).iter() {
         if lagging.contains(replica) {
             step.record(replica, false).await?;
         }

@@ -8,7 +8,7 @@
 //! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
 //! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
 //! | learn what became of a write | [`resolve()`], or [`inquest()`] if it is another's | [`Fate`] |
-//! | mend | [`raise`], [`tend`], [`overwrite`] | |
+//! | mend | [`raise`], [`tend`], [`fold()`], [`overwrite`] | |
 
 mod base;
 mod known;
@@ -22,11 +22,12 @@ use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
 pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, known_committed};
-pub use self::mend::{forget_stale_history, overwrite, raise, resume_overwrite, tend};
+pub use self::mend::{overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
 pub use self::resolve::inquest::inquest;
 pub use self::resolve::{InDoubt, resolve};
+pub use crate::fold::{fold, forget_stale_history};
 use crate::secure;
 pub use crate::secured::secure_boxes;
 use crate::step::{Fault, Step};

@@ -47,7 +47,7 @@ async fn find_flips(step: &Step, replica: Replica) -> Result<Option<Vec<Flip>>, 
     let flips = RefCell::new(Vec::new());
     match slot.sound_head(geometry, step.bucket) {
         // No record can confirm a folded head. Noise that passes for one nearly always shows a generation to come.
-        Some(Head::Folded(rank)) if rank.view.generation <= step.group().generation() => {}
+        Some(Head::Folded(rank)) if found != right && rank.view.generation <= step.group().generation() => {}
         Some(Head::Record { extent, .. }) => {
             let restore = |record: &mut [u8]| Header::restore(geometry, step.bucket, right, record);
             let header = examine(step, replica, extent, true, &flips, restore).await?;

@@ -26,7 +26,10 @@ pub async fn secure_read(step: &Step, rank: Rank) -> Result<(), Fault> {
 pub(crate) async fn make_up_for_missing(step: &Step, answer: Option<Rank>) -> Result<(), Fault> {
     // A replica may have turned out to be damaged since the step heard it.
     if let Some(Lack::Notes(replicas)) = step.lack(answer) {
-        commit_note::read(step, replicas).await?;
+        step.read_notes(replicas).await?;
+    }
+    if let Some(Lack::Passes(replicas)) = step.lack(answer) {
+        step.begin_checks(replicas)?.hear(step).await?;
     }
     match (step.lack(answer), answer) {
         (None, _) => Ok(()),

@@ -99,19 +99,10 @@ pub(crate) async fn secure_on(step: &Step, state: Identity, holders: ReplicaSet)
 
 /// Secures all that the step has seen on the boxes of `replicas`.
 pub async fn secure_boxes(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
+    // To raise the notch of a box that has gone back could make it pass again.
+    step.begin_checks(replicas)?.hear(step).await?;
     let secure = async |replica: Replica| {
-        let lease = &step.route(replica)?.lease;
-        let round = step.node.next_round(lease);
-        loop {
-            match round.get() {
-                Some(true) => return Ok(()),
-                // A lease that has ended nudges nobody.
-                None if lease.link.broken().is_none() && step.waits_for(replica) => {
-                    lease.standing.changed.next().await;
-                }
-                _ => return Err(Fault::Silent),
-            }
-        }
+        step.await_round(replica, step.node.next_round(&step.route(replica)?.lease)).await
     };
     try_join_all(replicas.iter().map(secure)).await.map(drop)
 }

@@ -37,13 +37,17 @@ pub(crate) struct Standing {
     pub passed: RefCell<Option<Rc<Passed>>>,
     /// The witnesses that the last check has not heard, if their notes could still undo its pass.
     pub unheard: Cell<BoxSet>,
-    /// A round that has not begun, and that steps may therefore still join.
+    /// A round of securing that has not begun, and that steps may therefore still join.
     pub next_round: RefCell<Option<Round>>,
+    /// The same for a check.
+    pub next_check: RefCell<Option<Round>>,
+    /// Held by the check that is under way.
+    pub checking: futures::lock::Mutex<()>,
     /// A round has ended, or its steps should look at the time.
     pub changed: Signal,
 }
 
-/// Whether a round has secured its box, once it has ended.
+/// Whether a round has secured its box, or found it to pass, once it has ended.
 pub(crate) type Round = Rc<Cell<Option<bool>>>;
 
 impl Standing {

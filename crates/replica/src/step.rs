@@ -8,11 +8,12 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{self, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{Ticket, Time};
 use layout::{Blob, BoxId, Bucket, CommitNote, Entry, Geometry, Header, Map, Partition, Slot, Summary};
-use protocol::{Answer, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
+use protocol::{Answer, Copies, Generation, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
 use crate::clock;
@@ -20,7 +21,6 @@ use crate::context::Context;
 use crate::heap::Demand;
 use crate::lease::Lease;
 use crate::node::{Era, Node};
-use crate::stake::Title;
 
 /// Why a step stopped short.
 #[derive(Clone)]
@@ -71,13 +71,33 @@ pub struct Record {
 /// Values that have been checked or newly made, each with an entry that stands for it.
 pub type Blobs = SmallVec<[(Entry, Blob); 1]>;
 
+/// What a step has read of one replica's commit note.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Words {
+    pub durable: CommitNote,
+    pub volatile: Option<CommitNote>,
+    pub is_refilled: bool,
+}
+
+impl Words {
+    pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Copies {
+        let decode = |copy: CommitNote| copy.decode(geometry, bucket, generation, near);
+        Copies {
+            durable: decode(self.durable),
+            volatile: self.volatile.map(decode),
+            is_refilled: self.is_refilled,
+        }
+    }
+}
+
 /// What a step has seen of one replica.
 #[derive(Default)]
 pub(crate) struct Sight {
     pub slot: Slot,
     pub summary: Option<Summary>,
     pub record: Option<Rc<Record>>,
-    pub note: Option<CommitNote>,
+    /// Few steps read them.
+    pub words: Option<Box<Words>>,
     pub slot_asked: Option<Ticket>,
     pub record_asked: Option<Ticket>,
 }
@@ -92,7 +112,15 @@ pub struct Step {
     began: Time,
     /// That of the operation, which may take more steps.
     last_deadline: Time,
+    /// When the operation's first step began.
+    pub(crate) first_began: Time,
+    /// When the operation began to wait for a slow box that it would rather do without.
+    pub(crate) waits_since: Cell<Option<Time>>,
     routes: PerReplica<Option<Route>>,
+    /// Replicas that earlier steps have found damaged. It has no route to them.
+    pub(crate) damaged_before: ReplicaSet,
+    /// See [`Evidence::passed`](protocol::Evidence::passed).
+    pub(crate) passed: Cell<ReplicaSet>,
     /// Replicas that have no room. They are heard, but not swapped.
     roomless: Cell<ReplicaSet>,
     /// Replicas that are waited for even if their box is suspect.
@@ -103,8 +131,8 @@ pub struct Step {
     pub(crate) awaits_leases: bool,
     /// It has seen that a primary gave one rank twice.
     pub(crate) has_met_twin: Cell<bool>,
-    /// Set if it is the author of a state that empties the bucket.
-    pub(crate) title: RefCell<Option<Rc<Title>>>,
+    /// It has heard a folded head without the words that go with it.
+    pub(crate) has_bare_fold: Cell<bool>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -144,13 +172,18 @@ impl Step {
             let lease = era.lease(site.box_id)?;
             Some(Route { lease: lease.clone(), address: lease.plan.slot(site.array, bucket.index) })
         };
+        let began = node.context.host.now();
         Step {
             bucket,
             blobs: RefCell::default(),
             haul: RefCell::default(),
             node: node.clone(),
             deadline: node.begin_step(deadline),
-            began: node.context.host.now(),
+            began,
+            first_began: began,
+            waits_since: Cell::new(None),
+            damaged_before: ReplicaSet::EMPTY,
+            passed: Cell::default(),
             last_deadline: deadline,
             routes: PerReplica(Replica::ALL.map(route)),
             roomless: roomless.into(),
@@ -159,7 +192,7 @@ impl Step {
             has_inherited: Cell::new(false),
             awaits_leases: false,
             has_met_twin: Cell::new(false),
-            title: RefCell::default(),
+            has_bare_fold: Cell::new(false),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,
@@ -182,6 +215,22 @@ impl Step {
     pub fn leaves_time_for(&self, count: u32) -> bool {
         let now = self.context().host.now();
         now + (now - self.began) * count <= self.last_deadline
+    }
+
+    pub(crate) fn time_left(&self) -> Duration {
+        self.deadline.saturating_sub(self.context().host.now())
+    }
+
+    pub(crate) fn begin_waiting(&self) {
+        self.waits_since.update(|since| since.or(Some(self.context().host.now())));
+    }
+
+    /// How long it is until a box is out: silent for a quarter of the operation's time. One that answers each frame just
+    /// in time would take all of that time, so the operation's own wait counts as silence too.
+    pub(crate) fn time_to_wait_for(&self, lease: &Lease) -> Duration {
+        let waited = self.waits_since.get().map(|since| self.context().host.now() - since);
+        let silence = waited.max(lease.lateness()).unwrap_or_default();
+        (self.last_deadline.saturating_sub(self.first_began) / 4).saturating_sub(silence)
     }
 
     pub fn node(&self) -> &Rc<Node> {
@@ -264,6 +313,16 @@ impl Step {
         self.sights.borrow()[replica].summary
     }
 
+    /// A replica's commit note, if it has been read.
+    #[inline]
+    pub(crate) fn words(&self, replica: Replica) -> Option<Words> {
+        self.sights.borrow()[replica].words.as_deref().copied()
+    }
+
+    pub(crate) fn note_words(&self, replica: Replica, words: Words) {
+        self.sights.borrow_mut()[replica].words = Some(Box::new(words));
+    }
+
     #[inline]
     pub(crate) fn is_damaged(&self, replica: Replica) -> bool {
         matches!(self.heard.borrow().answers[replica], Answer::Damaged(_) | Answer::Quarantined(_))
@@ -296,6 +355,11 @@ impl Step {
         self.routes[replica].as_ref().filter(works).ok_or(Fault::Silent)
     }
 
+    /// The lease on a replica's box if its connection works, though the step may have given up on it.
+    pub(crate) fn connection(&self, replica: Replica) -> Option<&Lease> {
+        self.routes[replica].as_ref().map(|route| &*route.lease).filter(|lease| lease.link.broken().is_none())
+    }
+
     /// Fails if a box has revoked one of the step's leases. That box is up, so nothing may be decided without it yet.
     #[inline]
     pub(crate) fn require_leases(&self) -> Result<(), Fault> {
@@ -319,6 +383,15 @@ impl Step {
         self.insisted_on.update(|so_far| so_far | replicas);
     }
 
+    pub(crate) fn stop_insisting_on(&self, replicas: ReplicaSet) {
+        self.insisted_on.update(|so_far| so_far.minus(replicas));
+    }
+
+    /// Takes up again replicas that it has given up on because they were late.
+    pub(crate) fn take_back(&self, replicas: ReplicaSet) {
+        self.given_up.update(|given_up| given_up.minus(replicas));
+    }
+
     /// The replicas that are worth sending to. The latest suspect is left out, if the others can be a quorum.
     #[inline]
     pub fn willing(&self) -> ReplicaSet {
@@ -330,7 +403,21 @@ impl Step {
         };
         let others = reachable.without(latest);
         let useless = self.judge(Heard::damaged) | self.roomless.get();
-        if self.group().is_quorum(others.minus(useless)) { others } else { reachable }
+        if self.group().is_quorum(others.minus(useless)) && !self.are_equally_late() {
+            others
+        } else {
+            reachable
+        }
+    }
+
+    /// Whether every box in reach is suspect, and none is twice as late as another. The node or its network is then what is
+    /// slow, and to do without a replica would only add work.
+    pub(crate) fn are_equally_late(&self) -> bool {
+        let each = self
+            .reachable()
+            .iter()
+            .map(|it| self.routes[it].as_ref().and_then(|route| route.lease.lateness()));
+        each.clone().min().flatten().zip(each.max().flatten()).is_some_and(|(least, most)| most < least * 2)
     }
 
     /// The replicas that the step may swap in the course of agreement.

@@ -158,8 +158,6 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let now = context.host.now();
     // A thread that was not running heard nothing, through no fault of the boxes.
     let was_listening = now - context.tick_at.replace(now) < context.suspect_after() / 2;
-    // A connection that has been silent since an image was taken may outlive the return to it.
-    let has_slept = now - node.looked_at.replace(now) > context.timing.hang_up_after.max(poll_every * 4);
     let mut waiting = false;
     let mut round_trips = SmallVec::<[Duration; 32]>::new();
     let mut lags = SmallVec::<[Duration; 32]>::new();
@@ -172,10 +170,6 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         lease.note_round_trip();
         if was_listening {
             lease.judge(now);
-        }
-        if has_slept {
-            lease.standing.forget_pass();
-            lease.ended.raise();
         }
         crate::notice_watch::look_if_due(node, lease, now);
         tend(lease, now, poll_every);

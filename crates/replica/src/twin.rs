@@ -42,10 +42,21 @@ pub async fn prove(step: &Step, follower: Replica, state: Identity) -> Result<()
     if state.is_twin_of(&record.header.state) { Err(Box::pin(meet(step, rank)).await) } else { Ok(()) }
 }
 
+/// The same for one who may answer as its author. A folded state fits any empty one, so it takes a voucher too.
+pub async fn prove_exactly(step: &Step, follower: Replica, state: Identity) -> Result<(), Fault> {
+    prove(step, follower, state).await?;
+    let has_rank = step.summary(follower).is_some_and(|held| held.rank() == state.mark.rank);
+    let is_vague = has_rank && step.record(follower, false).await?.header.state.mark() != state.mark;
+    if is_vague && state.mark.author != 0 && !has_voucher(step, state).await {
+        Err(Fault::Raced)
+    } else {
+        Ok(())
+    }
+}
+
 /// Whether `state`, and no twin of it, is the one of its rank that `committed` may have come by.
 pub async fn is_in_line(step: &Step, state: Identity, committed: &State) -> bool {
-    let is_named = (committed.rank == state.mark.rank && !state.is_twin_of(committed))
-        || committed.history.marks.contains(&state.mark);
+    let is_named = committed.mark() == state.mark || committed.history.marks.contains(&state.mark);
     if is_named || has_voucher(step, state).await || has_voucher_on_primary(step, state).await {
         return true;
     }
@@ -59,13 +70,13 @@ pub async fn is_in_line(step: &Step, state: Identity, committed: &State) -> bool
     step.hear(second.into()).await;
     if step.summary(second).is_some_and(|held| held.rank() == rank) {
         // Another state there is no twin if the swap of `state` has lost, so this accuses nobody.
-        return step.record(second, false).await.is_ok_and(|it| !state.is_twin_of(&it.header.state));
+        return step.record(second, false).await.is_ok_and(|it| it.header.state.mark() == state.mark);
     }
     has_voucher(&step, state).await
 }
 
-/// Each copy signs a row in its follower's [`Roll`], and reads it. That shows most twins where the rules cannot: when
-/// both states fold, and so are alike, or when each has reached another follower.
+/// Each copy signs a row in its follower's [`Roll`], and reads it. That shows most twins of which each has
+/// reached another follower.
 pub struct Inquiry {
     follower: Replica,
     signature: Signature,
@@ -89,32 +100,6 @@ impl Inquiry {
     pub async fn finds_twin(&self, step: &Step) -> Result<bool, Fault> {
         Ok(self.signature.is_contested_in(step.answer(self.follower, &self.row).await?))
     }
-}
-
-/// Shows most twins that the primary's note takes for one state, such as two that empty their bucket.
-/// Returns whether the signature is new there.
-pub(crate) async fn sign_on_primary(step: &Step, state: Identity) -> Result<bool, Fault> {
-    let rank = state.mark.rank;
-    let primary = step.group().primary(rank.view);
-    match Inquiry::sign(step, primary, state.attempt()) {
-        Some(inquiry) if inquiry.finds_twin(step).await? => Err(Box::pin(meet(step, rank)).await),
-        Some(inquiry) => Ok(!inquiry.signature.is_in(step.answer(primary, &inquiry.row).await?)),
-        None => Ok(false),
-    }
-}
-
-/// Fails if the primary now holds a twin of `state`. What the step has heard stays as it is.
-pub(crate) async fn rule_out_on_primary(step: &Step, state: Identity) -> Result<(), Fault> {
-    let (look, rank) = (step.beside(step.bucket), state.mark.rank);
-    let primary = step.group().primary(rank.view);
-    look.insist_on(primary.into());
-    look.ask(primary.into());
-    look.hear(primary.into()).await;
-    let has_rank = look.summary(primary).ok_or(Fault::Silent)?.rank() == rank;
-    if has_rank && state.is_twin_of(&look.record(primary, false).await?.header.state) {
-        return Err(Box::pin(meet(step, rank)).await);
-    }
-    Ok(())
 }
 
 /// Signs for `state` on each follower that is worth asking, or else on the primary. Returns whether one of them has

@@ -2,27 +2,24 @@
 
 use fabric::{Flush, Ticket};
 use layout::{Scratch, State};
-use protocol::{Initials, Mark, Name, Rank, Replica, ReplicaSet, View};
+use protocol::{Mark, Name, Rank, Replica, ReplicaSet, StateId, View};
 
 use crate::lease::Lease;
 use crate::note_word;
 use crate::step::Step;
 
-/// What tells a state from its twin. One that folds has no author on any box, so it has none in its mark.
+/// What tells a state from its twin. One that has been folded has no author any more.
 #[derive(Clone, Copy)]
 pub struct Identity {
     pub mark: Mark,
-    author: u64,
     is_empty: bool,
     pub(crate) begins_view: bool,
 }
 
 impl Identity {
     pub fn of(state: &State) -> Identity {
-        let author = if state.folds(state.rank.view) { 0 } else { state.author };
         Identity {
-            mark: Mark { rank: state.rank, author },
-            author: state.author,
+            mark: state.mark(),
             is_empty: state.entries.is_empty(),
             begins_view: state.history.marks.first().is_some_and(|mark| mark.rank == state.rank),
         }
@@ -30,23 +27,17 @@ impl Identity {
 
     /// That of whichever state has `rank`.
     pub(crate) fn unknown(rank: Rank) -> Identity {
-        Identity { mark: Mark { rank, author: 0 }, author: 0, is_empty: false, begins_view: false }
-    }
-
-    /// Its mark with its author, even if it folds.
-    pub(crate) fn attempt(self) -> Mark {
-        Mark { author: self.author, ..self.mark }
+        Identity { mark: Mark { rank, author: 0 }, is_empty: false, begins_view: false }
     }
 
     /// What a commit note knows it by.
     pub(crate) fn name(self) -> Name {
-        let initials = Initials::of(self.author, self.is_empty);
-        Name { rank: self.mark.rank, initials, begins_view: self.begins_view }
+        Name { rank: self.mark.rank, id: StateId::of(self.mark.author), begins_view: self.begins_view }
     }
 
     /// The scrub folds an empty state on one replica after another, so a missing author alone makes no twin.
     pub fn is_twin_of(self, other: &State) -> bool {
-        let (rank, author) = (self.mark.rank, self.author);
+        let Mark { rank, author } = self.mark;
         let has_other_author = author != other.author && author != 0 && other.author != 0;
         rank == other.rank && (has_other_author || self.is_empty != other.entries.is_empty())
     }
@@ -78,10 +69,24 @@ pub(crate) fn leave_vouchers(step: &Step, replica: Replica, lease: &Lease, rank:
             && !step.is_damaged(replica)
     };
     held.filter(|held| {
-        is_due(held) && !is_overruled(step, replica, *held) && !may_have_lost(step, *held, rank)
+        is_due(held)
+            && held.mark.author != 0
+            && !is_overruled(step, replica, *held)
+            && !may_have_lost(step, *held, rank)
     })
     .into_iter()
     .for_each(|held| held.vouch(step, lease, false));
+}
+
+/// Leaves vouchers for what a follower holds, before that is folded.
+pub(crate) fn vouch_for_own(step: &Step, replica: Replica) {
+    let held = step.sights.borrow()[replica].record.as_ref().map(|it| Identity::of(&it.header.state));
+    let is_due = |held: &Identity| {
+        held.mark.author != 0 && step.group().following(held.mark.rank.view).contains(replica)
+    };
+    if let (Some(held), Ok(route)) = (held.filter(is_due), step.route(replica)) {
+        held.vouch(step, &route.lease, false);
+    }
 }
 
 /// Whether the second follower is known to have a twin of what `replica` holds, or to be past it. It then has any voucher that is due.
@@ -130,7 +135,11 @@ pub fn skipping(step: &Step, base: Rank) -> ReplicaSet {
 pub(crate) fn vouch_for_base(step: &Step, base: Rank) {
     let Ok((holder, _)) = step.holder(base) else { return };
     let held = step.sights.borrow()[holder].record.as_ref().map(|it| Identity::of(&it.header.state));
-    let Some(held) = held.filter(|_| step.group().following(base.view).contains(holder)) else { return };
+    let Some(held) =
+        held.filter(|held| held.mark.author != 0 && step.group().following(base.view).contains(holder))
+    else {
+        return;
+    };
     let is_alone = step.judge(|heard| heard.second_may_lack(base));
     let keepers = skipping(step, base) | ReplicaSet::of(|it| it == holder && is_alone);
     for route in keepers.iter().filter_map(|follower| step.route(follower).ok()) {
@@ -149,7 +158,6 @@ pub(crate) async fn has_voucher_on_primary(step: &Step, state: Identity) -> bool
 }
 
 /// The author of the state that has been vouched for at `rank`, unless the boxes that answer name none, or several.
-/// That is zero for a state that folds.
 pub(crate) async fn vouched_author(step: &Step, rank: Rank) -> Option<u64> {
     let mut named = Vec::new();
     for (replica, mask, ticket) in ask(step, step.willing(), Identity::unknown(rank)) {

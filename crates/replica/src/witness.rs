@@ -1,6 +1,7 @@
 //! A node's side of the [witnesses](protocol::witness): its connections to them, the check of each lease, and the rounds
 //! that secure what its steps have seen on a box.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use fabric::{Broken, Link, Time};
@@ -9,8 +10,8 @@ use protocol::{BoxSet, Verdict};
 
 use crate::lease::Lease;
 use crate::node::{Era, Node};
-use crate::notch::{self, Passed, Patience, Witness};
-use crate::standing::Round;
+use crate::notch::{self, Failure, Passed, Patience, Witness};
+use crate::standing::{Round, Standing};
 
 fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
     links.iter().map(|(box_id, link)| (*box_id, &**link)).collect()
@@ -92,18 +93,69 @@ impl Node {
         Ok(verdict != Verdict::Failed)
     }
 
-    /// A round that secures all that has been flushed on a lease so far. The steps that one frame has woken share one.
+    /// A round that secures all that has been flushed on a lease so far.
     pub(crate) fn next_round(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
-        let begin = || {
-            let (node, lease) = (self.clone(), lease.clone());
+        self.share(
+            lease,
+            |standing| &standing.next_round,
+            async |node, lease, begin| {
+                begin();
+                node.secure(lease).await
+            },
+        )
+    }
+
+    /// A round that shows that a box had not gone back when it answered the reads that have been sent so far. Every get
+    /// may need one, so they run one at a time, and a busy node's are large.
+    pub(crate) fn next_check(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
+        self.share(
+            lease,
+            |standing| &standing.next_check,
+            async |node, lease, begin| {
+                let _turn = lease.standing.checking.lock().await;
+                begin();
+                node.check_again(lease).await
+            },
+        )
+    }
+
+    /// Steps share one round of `work`, until that says that it begins.
+    fn share(
+        self: &Rc<Node>,
+        lease: &Rc<Lease>,
+        next: fn(&Standing) -> &RefCell<Option<Round>>,
+        work: impl AsyncFnOnce(&Node, &Lease, &dyn Fn()) -> Option<()> + 'static,
+    ) -> Round {
+        let spawn = || {
+            let (node, lease, round) = (self.clone(), lease.clone(), Round::default());
+            let outcome = round.clone();
             self.context.host.spawn(Box::pin(async move {
-                let round = lease.standing.next_round.take().expect("only this task takes it");
-                round.set(Some(node.secure(&lease).await.is_some()));
+                let begin = || drop(next(&lease.standing).take());
+                outcome.set(Some(work(&node, &lease, &begin).await.is_some()));
                 lease.standing.changed.raise();
             }));
-            Round::default()
+            round
         };
-        lease.standing.next_round.borrow_mut().get_or_insert_with(begin).clone()
+        next(&lease.standing).borrow_mut().get_or_insert_with(spawn).clone()
+    }
+
+    async fn check_again(&self, lease: &Lease) -> Option<()> {
+        let era = self.era();
+        let witnesses =
+            era.map.member(lease.box_id).filter(|_| !era.unchecked.contains(lease.box_id))?.witnesses;
+        let passed = lease.standing.passed.borrow().clone()?;
+        let links = self.witnesses.among(witnesses.all());
+        let limit = self.begin_step(Time::MAX).saturating_sub(self.context.tick_at.get());
+        // On a disk the first connection may be waiting for a sync.
+        let reader = |(witness, link)| (witness, era.lease(witness).map_or(link, |lease| lease.reader()));
+        let (target, links) =
+            ((lease.box_id, lease.reader()), Vec::from_iter(borrow(&links).into_iter().map(reader)));
+        let outcome = self.context.host.timeout(limit, passed.check_again(&era.map, target, &links)).await?;
+        if outcome == Err(Failure::Box) {
+            lease.standing.forget_pass();
+            lease.ended.raise();
+        }
+        outcome.ok()
     }
 
     async fn secure(&self, lease: &Lease) -> Option<()> {

@@ -2,7 +2,6 @@
 //!
 //! The random search knows the layout and the map's fields only through this module.
 
-mod chances;
 mod labels;
 mod maps;
 mod plant;
@@ -16,7 +15,6 @@ use layout::{
     SLOT_BYTES, Scratch, Segment, Shown, Slot, Tier,
 };
 
-pub use self::chances::Chances;
 pub use self::labels::{has_request_at, notch_in_image};
 pub use self::maps::{MapFacts, ReplicaFacts, describe_label};
 pub use self::plant::{Age, Organ, checksum_blinder};
@@ -44,7 +42,8 @@ pub enum Place {
         array: Array,
         index: u32,
     },
-    LocationHint,
+    CommitNote,
+    CommitNoteCopy,
     SegmentWord {
         segment: u32,
     },
@@ -114,6 +113,8 @@ impl Anatomy<'_> {
             Place::Epoch
         } else if address == scratch.shown {
             Place::Shown
+        } else if address >= scratch.notes_start {
+            Place::CommitNoteCopy
         } else if address >= scratch.map(false) {
             Place::StagedMap
         } else if address > scratch.epoch {
@@ -127,7 +128,7 @@ impl Anatomy<'_> {
             match slot {
                 Some((index, 0)) => Place::Head { array, index },
                 Some((index, _)) => Place::Summary { array, index },
-                None => Place::LocationHint,
+                None => Place::CommitNote,
             }
         } else if address >= plan.segment_start(0) {
             let (segment, offset) = divide(plan.segment_start(0), geometry.segment_bytes.into());
@@ -136,8 +137,8 @@ impl Anatomy<'_> {
             Place::Holes { segment: divide(plan.holes(0), geometry.holes_bytes() as u64).0 }
         } else if address >= plan.segment_table {
             Place::SegmentWord { segment: divide(plan.segment_table, 8).0 }
-        } else if address >= plan.location_hint(Array(0), 0) {
-            Place::LocationHint
+        } else if address >= plan.note(Array(0), 0) {
+            Place::CommitNote
         } else if address >= plan.slot(Array(0), 0) {
             let (array, offset) = divide(plan.slot(Array(0), 0), geometry.array_bytes());
             let array = Array(array);

@@ -34,7 +34,7 @@ pub use self::rejoins::RejoinAudit;
 use self::vetoes::Vetoes;
 use self::witnesses::Disks;
 pub use self::witnesses::WitnessAudit;
-use crate::anatomy::{Anatomy, Chances, MapFacts, Place, ReplicaFacts, span};
+use crate::anatomy::{Anatomy, MapFacts, Place, ReplicaFacts, span};
 use crate::machine::{Access, ModelBox, Observer, World};
 
 pub struct Auditor {
@@ -73,7 +73,6 @@ pub struct Auditor {
     /// The newest map that a server may be using. That can be one which is staged, and not yet shown.
     /// It leaves out a move that has been vetoed.
     newest: RefCell<Option<Rc<Map>>>,
-    chances: Chances,
     boards: Boards,
     answers: Answers,
     pub vetoes: Vetoes,
@@ -111,7 +110,6 @@ impl Auditor {
             shown: RefCell::default(),
             announced: RefCell::default(),
             newest: RefCell::default(),
-            chances: Chances::default(),
             boards: Boards::default(),
             answers: Answers::default(),
             vetoes: Vetoes::default(),
@@ -370,7 +368,6 @@ impl Observer for Auditor {
         let anatomy = self.anatomy(target);
         let (address, length) = verb.span();
         let by_server = sender.name.starts_with("server");
-        let excused = by_server && self.chances.excuses(access, anatomy);
         let place = anatomy.place_meant_by(access);
         if place == Place::WorkBoard && self.vetoes.note(access, anatomy) {
             self.newest
@@ -390,7 +387,7 @@ impl Observer for Auditor {
         let verdict = match (verb, place) {
             // No step gets to a closed box. A server that looks there for what it has seen may meet a format, and checks.
             (Verb::Read { .. } | Verb::Flush { .. }, _) if !anatomy.shown().is_open() => Ok(()),
-            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server && !excused => {
+            (Verb::Read { .. }, Place::Heap { segment, .. }) if by_server => {
                 let freed = anatomy.holes(segment, word_of(segment)).iter().any(|hole| overlap(hole, &bytes))
                     || overlap(&anatomy.index_span(), &bytes);
                 if freed { Err("reads bytes that have been freed".into()) } else { Ok(()) }

@@ -68,8 +68,9 @@ impl Node {
 impl Pool {
     pub fn new(world: Rc<World>, recipe: Recipe) -> Rc<Pool> {
         let Recipe { region_bytes, scratch_bytes, lease_slots, on_disk, .. } = recipe;
-        let greeting =
-            Greeting { boot: BootId::default(), region_bytes, scratch_bytes, lease_slots, on_disk };
+        let bulk_bytes = if recipe.copies_notes { (region_bytes / 4).next_multiple_of(4096) } else { 0 };
+        let (boot, scratch_bytes) = (BootId::default(), scratch_bytes + bulk_bytes);
+        let greeting = Greeting { boot, region_bytes, scratch_bytes, bulk_bytes, lease_slots, on_disk };
         let model = |index| ModelBox::new(&world, format!("box{index}"), greeting, recipe.card);
         let witness = |index| ModelBox::new(&world, format!("witness{index}"), greeting, recipe.card);
         let (boxes, witnesses) =

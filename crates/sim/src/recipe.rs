@@ -30,6 +30,8 @@ pub struct Recipe {
     pub more_witness_boxes: usize,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
+    /// The boxes have more scratch space, for copies of their commit notes.
+    pub copies_notes: bool,
     pub lease_slots: u32,
     /// The boxes say that they are on disks, so each lease has a second connection for its reads.
     pub on_disk: bool,
@@ -219,6 +221,7 @@ impl Recipe {
             has_witness_boxes: true,
             more_witness_boxes: 0,
             scratch_bytes: 64 << 10,
+            copies_notes: true,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),
             on_disk: false,
@@ -270,6 +273,7 @@ impl Recipe {
         recipe.faults_at_once_max = dice.pick(&[1, 1, 2, 3]);
         recipe.follow_up_one_in = dice.pick(&[0, 0, 3, 1]);
         recipe.on_disk = recipe.geometry.seed.is_multiple_of(3);
+        recipe.copies_notes = !recipe.geometry.seed.is_multiple_of(8);
         recipe.harms_several_boxes = dice.one_in(4);
         recipe.racks = dice.pick(&[0, 0, 3, 4]);
         recipe.scans = dice.one_in(5);

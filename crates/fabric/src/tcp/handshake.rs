@@ -31,7 +31,7 @@ use crate::wire::{self, BootId, Greeting};
 
 const MAGIC: &[u8; 8] = b"PPOOLBOX";
 const HELLO_BYTES: usize = 43;
-const WELCOME_BYTES: usize = 31;
+const WELCOME_BYTES: usize = 39;
 const PROOF_BYTES: usize = 32;
 /// The verdict, the welcome and the proof.
 const ANSWER_BYTES: usize = 1 + WELCOME_BYTES + PROOF_BYTES;
@@ -66,6 +66,7 @@ impl Welcome {
         out.put_u64_le(self.greeting.boot.0);
         out.put_u64_le(self.greeting.region_bytes);
         out.put_u64_le(self.greeting.scratch_bytes);
+        out.put_u64_le(self.greeting.bulk_bytes);
         out.put_u32_le(self.greeting.lease_slots);
         out.put_u8(u8::from(self.greeting.on_disk) * FLAG_ON_DISK + u8::from(self.by_rdma) * FLAG_BY_RDMA);
         out.put_u16_le(self.window);
@@ -76,6 +77,7 @@ impl Welcome {
             boot: BootId(fields.get_u64_le()),
             region_bytes: fields.get_u64_le(),
             scratch_bytes: fields.get_u64_le(),
+            bulk_bytes: fields.get_u64_le(),
             lease_slots: fields.get_u32_le(),
             on_disk: fields[0] & FLAG_ON_DISK != 0,
         };

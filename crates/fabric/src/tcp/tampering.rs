@@ -17,6 +17,7 @@ const WELCOME: Welcome = Welcome {
         boot: BootId(7),
         region_bytes: 1 << 30,
         scratch_bytes: 1 << 20,
+        bulk_bytes: 0,
         lease_slots: 64,
         on_disk: false,
     },

@@ -36,9 +36,8 @@ fn a_folded_head_alone_is_sound_in_no_slot_near_its_own() {
     }
 }
 
-/// docs/known-issues.md. The head lands alone, beside the words of the slot's own record.
+/// The head lands alone, beside the words of the slot's own record.
 #[test]
-#[should_panic(expected = "a misplaced head is sound in")]
 fn a_folded_head_alone_is_sound_in_no_other_bucket() {
     let (head, own) = (folded(BUCKET, 7).head, Header::folded(rank_of([0, 0, 3])));
     let fits = |&bucket: &Bucket| {

@@ -42,7 +42,9 @@ fn a_folded_head_holds_exactly_the_ranks_that_fit() {
         let rank = rank_of(fields);
         assert_eq!(State { rank, ..State::default() }.folds(rank.view), fits, "{fields:?}");
         if fits {
-            let slot = Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), summary: [0; 3] };
+            let head = Head::Folded(rank).to_word(&GEOMETRY, BUCKET);
+            let slot =
+                Slot { head, summary: Slot::words_beside(&GEOMETRY, BUCKET, head, &Header::folded(rank)) };
             assert_eq!(slot.summary(&GEOMETRY, BUCKET), Some(summary_at(rank)));
         }
     }

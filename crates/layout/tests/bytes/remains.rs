@@ -97,10 +97,10 @@ proptest! {
     /// The summary may be that of an earlier head, so it is no more than a trace.
     #[test]
     fn a_wiped_head_leaves_a_trace((slot, rank) in samples::slot(), head in prop_oneof![Just(0), Just(u64::MAX)]) {
-        let trace = (!Head::is_folded(slot.head)).then_some(rank);
+        let trace = Some(rank);
         let wiped = Slot { head, ..slot };
         prop_assert_eq!(readable_head(wiped), None);
-        prop_assert_eq!(remains(wiped), Answer::Damaged(trace.map_or(Remains::Nothing, Remains::Trace)));
+        prop_assert_eq!(remains(wiped), Answer::Damaged(Remains::Trace(rank)));
         prop_assert_eq!(remains(quarantine(wiped, 2)), Answer::Quarantined(trace));
         // A repair's swap expects this head, so it must not come again.
         prop_assert_ne!(quarantine(wiped, 2), quarantine(wiped, 4));

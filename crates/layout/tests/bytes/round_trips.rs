@@ -1,9 +1,7 @@
 //! Every field survives its encoding, up to the limits of its width.
 
 use fabric::Pass;
-use layout::{
-    Array, Bucket, Extent, Fingerprint, Head, Header, Label, LocationHint, MapVersion, Order, Parsed,
-};
+use layout::{Array, Bucket, Extent, Fingerprint, Head, Header, Label, MapVersion, Order, Parsed};
 use layout::{
     Nameplate, PartitionId, Post, Receipt, SLOT_BYTES, Segment, Series, Shown, Slot, Summary, Tier,
 };
@@ -88,14 +86,6 @@ proptest! {
     }
 
     #[test]
-    fn location_hints(head in samples::head(), rank in rank(SUMMARY_WIDTHS)) {
-        let hint = LocationHint::to(head.to_word(&GEOMETRY, BUCKET), rank);
-        let extent = if let Head::Record { extent, .. } = head { Some(extent) } else { None };
-        prop_assert_eq!(hint.extent(rank), extent);
-        prop_assert_eq!(hint.extent(protocol::Rank { seq: rank.seq + 1, ..rank }), None);
-    }
-
-    #[test]
     fn orders_and_receipts_belong_to_one_post(words: [u64; 3], numbers: [i64; 3], counts: [u32; 2]) {
         let ([fingerprint, nonce, deadline_ms], [by, least, most]) = (words, numbers);
         let fingerprint = Fingerprint(fingerprint);
@@ -132,7 +122,7 @@ proptest! {
             labels[1],
             [plan.array_word(Array(0)), plan.array_word(last_array) + 8],
             [plan.slot(Array(0), 0), plan.slot(last_array, last_index) + SLOT_BYTES as u64],
-            [plan.location_hint(Array(0), 0), plan.location_hint(last_array, last_index) + 8],
+            [plan.note(Array(0), 0), plan.note(last_array, last_index) + layout::NOTE_BYTES as u64],
             [plan.segment_word(0), plan.segment_word(plan.segments)],
             [plan.holes(0), plan.holes(plan.segments)],
             [plan.segment_start(0), plan.segment_start(plan.segments)],

@@ -63,7 +63,10 @@ pub fn summary_at(rank: Rank) -> Summary {
 
 /// A sound slot and its rank: a folded head, or that of a record with its summary.
 pub fn slot() -> impl Strategy<Value = (Slot, Rank)> {
-    let folded = |rank| (Slot { head: Head::Folded(rank).to_word(&GEOMETRY, BUCKET), summary: [0; 3] }, rank);
+    let folded = |rank| {
+        let head = Head::Folded(rank).to_word(&GEOMETRY, BUCKET);
+        (Slot { head, summary: Slot::words_beside(&GEOMETRY, BUCKET, head, &Header::folded(rank)) }, rank)
+    };
     let summarised = |(head, rank): (Head, Rank)| {
         let head = head.to_word(&GEOMETRY, BUCKET);
         let summary = Slot::summary_words(&GEOMETRY, BUCKET, head, &summary_at(rank)).expect("the rank fits");

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use layout::{Bucket, Summary};
-use protocol::{Group, Heard, Notes, Rank, Read, Replica, View, Vote};
+use protocol::{Evidence, Group, Heard, Rank, Read, Replica, View, Vote};
 
 use super::{Asker, Committed};
 use crate::commit::straggler;
@@ -18,13 +18,13 @@ pub fn known_committed(
     era: &Era,
     bucket: Bucket,
     heard: &Heard,
-    notes: impl FnOnce() -> Notes,
+    evidence: impl FnOnce() -> Evidence,
     asker: Asker,
 ) -> Option<(Committed, Replica)> {
     let Ok(Read::Committed(rank)) = heard.read() else { return None };
     heard.straggler(rank).is_none().then_some(())?;
     is_secure(era, bucket, heard, rank).then_some(())?;
-    evidence::lack(era, bucket, heard, notes, (asker == Asker::Call).then_some(rank))
+    evidence::lack(era, bucket, heard, evidence, (asker == Asker::Call).then_some(rank))
         .is_none()
         .then_some(())?;
     // As in a step, the last in the order of the copies is believed.

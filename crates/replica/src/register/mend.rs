@@ -4,7 +4,7 @@ use layout::{State, Tier};
 use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
 
 use crate::step::{Fault, Step};
-use crate::{commit_note, recover, secure, twin, write};
+use crate::{commit_note, note_word, recover, secure, twin, write};
 
 /// Commits the latest state, and raises those of `replicas` that lag.
 pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
@@ -63,13 +63,6 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
     Ok(())
 }
 
-/// Takes from a state that is about to get a new record what only a writer in doubt could need, once none can be.
-pub fn forget_stale_history(step: &Step, state: &mut State) {
-    if write::is_stale(step, &state.history) && !twin::may_be_second_start(step, state) {
-        state.history = Default::default();
-    }
-}
-
 /// For a salvage: puts `state` on every replica in `heard`, all of which are quarantined. It gets `seq`, in a rank that
 /// is above all that they showed, and above `also_shown`.
 pub async fn overwrite(
@@ -85,8 +78,12 @@ pub async fn overwrite(
     let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
     let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
     let (primary, state) = (group.primary(view), State { rank: Rank { view, seq }, ..state });
+    let replicas = heard.sound() | heard.damaged();
+    // They may name what is now given up.
+    commit_note::read(step, replicas).await?;
+    note_word::erase(step, replicas).await?;
     resume_overwrite(step, primary.into(), &state).await?;
-    resume_overwrite(step, (heard.sound() | heard.damaged()).without(primary), &state).await
+    resume_overwrite(step, replicas.without(primary), &state).await
 }
 
 /// Carries on an [`overwrite`] that has not reached `replicas`.

@@ -6,7 +6,6 @@ use protocol::View;
 use super::{Committed, InDoubt};
 use crate::secured::commit_securely;
 use crate::step::{Fault, Step};
-use crate::title;
 use crate::write::{self, Plan, Prepared, Proposal};
 
 /// How to make the state after the latest that the step has heard of.
@@ -28,18 +27,8 @@ pub async fn advance(
 }
 
 /// Does all that comes before the race, for a `state` from [`Plan::next_state`]. So far the write has not happened.
-/// With `changes_keys`, callers will be told that it was they who changed them.
 #[inline]
-pub async fn prepare(
-    step: &Step,
-    plan: Plan,
-    state: State,
-    tier: Tier,
-    changes_keys: bool,
-) -> Result<Prepared, Fault> {
-    if changes_keys && state.entries.iter().all(|entry| step.is_left_over(entry)) {
-        Box::pin(title::stake(step, &state)).await?;
-    }
+pub async fn prepare(step: &Step, plan: Plan, state: State, tier: Tier) -> Result<Prepared, Fault> {
     plan.prepare(step, state, tier).await
 }
 

@@ -55,7 +55,7 @@ async fn find_out<E>(
     context: &Context,
     retry: &mut Retry,
     pause: &impl AsyncFn(&mut Retry, Step, Fault) -> Result<(), E>,
-    Proposal { state, swap, title, .. }: &Proposal,
+    Proposal { state, swap, .. }: &Proposal,
     mut has_twin: bool,
 ) -> Result<Fate, E> {
     let own = Identity::of(state);
@@ -68,7 +68,7 @@ async fn find_out<E>(
             &committed.history.marks,
         ),
     };
-    let (committed, mut is_proved) = loop {
+    let (committed, is_proved) = loop {
         if swap.won() == Some(false) {
             return Ok(Fate::Dropped);
         }
@@ -98,10 +98,6 @@ async fn find_out<E>(
     if fate(&committed, is_proved) == Fate::Unknown {
         // A box that was only slow will yet say whether the swap won.
         context.host.timeout(context.timing.step_limit, swap.answered()).await;
-    }
-    // An author that may have lost its race must not spoil the winner's title.
-    if let Some(title) = title.as_ref().filter(|_| is_proved && swap.won() == Some(true)) {
-        is_proved = title.is_won(&retry.step()).await;
     }
     Ok(fate(&committed, is_proved))
 }

@@ -9,6 +9,7 @@ use super::{Clock, ModelBox, Network, Process, World};
 fn luck_beside(seed: u64, other_reads: usize) -> Vec<(Time, u64)> {
     let world = World::new(seed, false);
     let greeting = Greeting {
+        bulk_bytes: 0,
         boot: BootId::default(),
         region_bytes: 4096,
         scratch_bytes: 4096,

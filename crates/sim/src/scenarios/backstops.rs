@@ -3,7 +3,7 @@
 use client::Expiry;
 use fabric::Flush;
 use history::Condition;
-use layout::{LocationHint, Scratch};
+use layout::Scratch;
 use replica::board;
 
 use super::answers::said;
@@ -35,7 +35,7 @@ fn a_time_to_live_is_not_spent_by_a_change_that_computes_for_long() {
     });
 }
 
-/// An empty bucket is folded into its head, which names no author. So the rival's state looks like the doubter's own.
+/// Only its author tells the rival's state from the doubter's own.
 #[test]
 fn a_delete_in_doubt_does_not_take_a_rivals_delete_for_its_own() {
     play(async |pool, doubter| {
@@ -60,34 +60,27 @@ fn a_delete_in_doubt_does_not_take_a_rivals_delete_for_its_own() {
     });
 }
 
-/// A hint has no checksum and only a few bits of a rank, so it may name the old record of a follower that lags.
 #[test]
-fn a_location_hint_does_not_lead_a_get_to_a_follower_that_lags() {
+fn a_get_reads_no_value_from_a_follower_that_lags() {
     let adjust = |recipe: &mut Recipe| {
         recipe.on_disk = false;
         (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
     };
     play_on(adjust, async |pool, writer| {
-        let (bucket, ..) = lone_key(pool, &writer).await;
+        let (bucket, _, [_, second]) = lone_key(pool, &writer).await;
         let (_, reader) = another_server(pool).await?;
-        let [first, second] = LocationHint::replicas(bucket);
-        let array =
-            writer.server.node().map().partition(bucket.partition).site(first).ok_or("no site")?.array;
-        let (first, second) = (box_of(pool, bucket, first), box_of(pool, bucket, second));
+        let second = box_of(pool, bucket, second);
         pool.network.cut(Some(writer.process.clone()), Some(second.process()), pool.world.now() + ms(60_000));
         done(put(pool, &writer, 0).await)?;
-        let rank = header_on(pool, &first, bucket).ok_or("no header")?.state.rank;
-        let hint = LocationHint::to(second.word(slot_on(pool, &second, bucket)), rank);
-        first.store(pool.plan.location_hint(array, bucket.index), &hint.0.to_le_bytes());
         pool.world.sleep(ms(1)).await;
         // The history fails if it returns the old value.
         done(get(pool, &reader, 0).await)
     });
 }
 
-/// A get waits for the second follower, so only the first may lag. In the next view, that is the one that hints lead to.
+/// A get waits for the second follower, so only the first may lag.
 #[test]
-fn a_location_hint_does_not_lead_a_get_to_a_first_follower_that_lags() {
+fn a_get_reads_no_value_from_a_first_follower_that_lags() {
     let adjust = |recipe: &mut Recipe| {
         recipe.on_disk = false;
         (recipe.mender.scrub_rest, recipe.client.timing.suspect_after) = (ms(60_000), ms(20));
@@ -95,20 +88,14 @@ fn a_location_hint_does_not_lead_a_get_to_a_first_follower_that_lags() {
     play_on(adjust, async |pool, deposer| {
         let (bucket, primary, followers) = lone_key(pool, &deposer).await;
         let ((_, writer), (_, reader)) = (another_server(pool).await?, another_server(pool).await?);
-        let [primary, keeper, target] =
-            [primary, followers[0], followers[1]].map(|it| box_of(pool, bucket, it));
+        let [primary, target] = [primary, followers[1]].map(|it| box_of(pool, bucket, it));
         for (caller, missed) in [(&deposer, &primary), (&writer, &target)] {
             pool.network.cut(Some(caller.process.clone()), Some(missed.process()), ms(600_000));
             done(put(pool, caller, 0).await)?;
         }
-        // Only a state that this server has secured is left to the quick get.
+        // Later gets rest on what this one has secured.
         pool.world.sleep(ms(100)).await;
         done(get(pool, &reader, 0).await)?;
-        let site =
-            reader.server.node().map().partition(bucket.partition).site(followers[0]).ok_or("no site")?;
-        let rank = header_on(pool, &keeper, bucket).ok_or("no header")?.state.rank;
-        let hint = LocationHint::to(target.word(slot_on(pool, &target, bucket)), rank);
-        keeper.store(pool.plan.location_hint(site.array, bucket.index), &hint.0.to_le_bytes());
         for _ in 0..5 {
             pool.world.sleep(ms(7)).await;
             // The history fails if it returns the old value.

@@ -68,6 +68,7 @@ fn an_old_summary_never_comes_true() {
                 let old =
                     [0, 1, 2].map(|word| if torn && word == 1 { 0 } else { model.word(summary + word * 8) });
                 done(pool.workload.call(&caller, delete).await)?;
+                fold(&caller, pool.plan.geometry.locate(&pool.workload.name(0)).0).await;
                 let swept = || pool.anatomy(model).segments().eq(whole.iter().copied());
                 pool.eventually(ms(5000), async || swept().then_some(()).ok_or("no sweep".into())).await?;
                 model.store(summary, old.map(u64::to_le_bytes).as_flattened());

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 
-use layout::{CommitNote, SLOT_BYTES};
+use layout::{CommitNote, NOTE_BYTES, SLOT_BYTES};
 
 use super::sectors::{bytes_at, overwrite, roomy};
 use super::transactions::another_server;
@@ -28,9 +28,16 @@ impl Stage {
     }
 
     fn play_among(boxes: usize, story: impl AsyncFnOnce(Stage) -> Result<(), String> + Clone + 'static) {
+        Stage::play_on(|recipe| recipe.boxes = boxes, story);
+    }
+
+    fn play_on(
+        also: impl Fn(&mut Recipe),
+        story: impl AsyncFnOnce(Stage) -> Result<(), String> + Clone + 'static,
+    ) {
         let adjust = |recipe: &mut Recipe| {
             roomy(recipe);
-            recipe.boxes = boxes;
+            also(recipe);
         };
         play_on_seeds(3, adjust, async move |pool, writer| {
             let (bucket, primary, [first, second]) = lone_key(pool, &writer).await;
@@ -69,10 +76,18 @@ impl Stage {
     }
 
     fn note_address(&self, index: usize) -> u64 {
-        let map = self.pool.map().expect("a box shows a map");
-        let box_id = map.find(&self.boxes[index].address);
-        let site = map.partition(self.bucket.partition).replicas().find(|(_, it)| Some(it.box_id) == box_id);
-        self.pool.plan.location_hint(site.expect("it has a replica").1.array, self.bucket.index)
+        notes_on(&self.pool, &self.boxes[index], self.bucket).0
+    }
+
+    /// Its medium forgets the note, and its scratch space keeps the copy.
+    fn forget_note(&self, index: usize) {
+        self.boxes[index].store(self.note_address(index), &[0; NOTE_BYTES]);
+    }
+
+    /// As if the note had never come.
+    fn erase_note(&self, index: usize) {
+        self.forget_note(index);
+        wipe_note_copies(&self.boxes[index]);
     }
 
     /// Every call is refused, until a salvage serves what is left.
@@ -153,7 +168,7 @@ fn what_a_get_has_seen_by_one_note_outlasts_the_other_holders_slot() {
     for [lagging, forgetful, noted] in CASTS {
         Stage::play(async move |stage| {
             done(stage.while_late(lagging, put(&stage.pool, &stage.writer, 0)).await)?;
-            stage.boxes[forgetful].store(stage.note_address(forgetful), &[0; 8]);
+            stage.erase_note(forgetful);
             done(stage.while_late(forgetful, get(&stage.pool, &stage.other, 0)).await)?;
             stage.forgets_and_calls(forgetful, noted, GET).await
         });
@@ -161,7 +176,7 @@ fn what_a_get_has_seen_by_one_note_outlasts_the_other_holders_slot() {
 }
 
 /// A writer falls asleep after its first copy, and another overtakes it without the second follower. The sleeper then
-/// leaves a location hint, or a note if it `lacks_second` too.
+/// goes on, and leaves a note if it `lacks_second` too.
 fn play_late_writer(lacks_second: bool) {
     Stage::play(async move |stage| {
         let (pool, (node, sleeper)) = (&stage.pool, another_server(&stage.pool).await?);
@@ -185,7 +200,7 @@ fn play_late_writer(lacks_second: bool) {
 }
 
 #[test]
-fn a_late_writers_hint_replaces_no_later_note() {
+fn a_late_writers_last_copy_hides_no_later_note() {
     play_late_writer(false);
 }
 
@@ -311,9 +326,9 @@ fn a_replica_that_has_moved_or_been_rebuilt_has_the_note() {
             let rank = |index: usize| header_on(pool, &stage.boxes[index], bucket).map(|it| it.state.rank);
             let held = rank(replaced).ok_or("no header")?;
             let generation = pool.map().ok_or("no map")?.group(bucket).generation();
-            let word = CommitNote(spare.word(stage.note_address(replaced)));
+            let word = CommitNote::from_bytes(&bytes_at(&spare, stage.note_address(replaced), NOTE_BYTES));
             let note = word.decode(&pool.plan.geometry, bucket, generation, held);
-            require(rank(lagging) == Some(held) || note.rank == held, "a holder has no note")
+            require(rank(lagging) == Some(held) || note.height.rank == held, "a holder has no note")
         });
     }
 }
@@ -326,17 +341,22 @@ fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
         for turn in 0..30 {
             let held = header_on(pool, &stage.boxes[0], bucket).ok_or("no header")?.state.rank;
             let rank = protocol::Rank { seq: held.seq + turn % 2, ..held };
-            let next = protocol::Note { rank, is_secured: true, promised: rank.view, ..Default::default() };
-            let word = match turn % 3 {
-                0 => !0,
-                1 => {
-                    CommitNote::of(&pool.plan.geometry, Bucket { index: bucket.index ^ 1, ..bucket }, next).0
-                }
-                _ => pool.world.dice.word(),
+            let height = protocol::Height { rank, is_secured: true, promised: rank.view };
+            let choice = protocol::Choice { rank, id: protocol::StateId(7) };
+            let next = protocol::Note { height, choice, secured_seq: rank.seq };
+            let words = match turn % 3 {
+                0 => CommitNote([!0; 3]),
+                1 => CommitNote::of(
+                    &pool.plan.geometry,
+                    Bucket { index: bucket.index ^ 1, ..bucket },
+                    next,
+                    held,
+                ),
+                _ => CommitNote([(); 3].map(|()| pool.world.dice.word())),
             };
             [0, 2]
                 .into_iter()
-                .for_each(|it| stage.boxes[it].store(stage.note_address(it), &word.to_le_bytes()));
+                .for_each(|it| stage.boxes[it].store(stage.note_address(it), &words.to_bytes()));
             done(get(pool, &stage.other, 0).await)?;
             done(put(pool, &stage.writer, 0).await)?;
         }
@@ -344,53 +364,31 @@ fn a_word_that_is_no_note_of_its_bucket_costs_no_call() {
     });
 }
 
-/// Regions may hold the bare checksum of an earlier rank in place of a note. The pool's seed is one under which that passes.
-fn play_bare_checksum(is_rebuilt: bool) {
-    let bucket = Bucket { index: 5, ..Bucket::default() };
-    let top = protocol::Rank { seq: 3, ..Default::default() };
-    let word = move |geometry| CommitNote::bare_checksum(&geometry, bucket, protocol::Rank { seq: 1, ..top });
-    let found = std::cell::OnceCell::new();
-    let adjust = |recipe: &mut Recipe| {
-        make_roomy(recipe, 4, 1);
-        let passes = |&seed: &u64| {
-            let geometry = layout::Geometry { seed, ..recipe.geometry };
-            word(geometry).decode(&geometry, bucket, top.generation(), top).rank.view.number > 2
-        };
-        let seed = *found.get_or_init(|| (0..).find(passes).expect("endless"));
-        (recipe.geometry.seed, recipe.age) = (seed, None);
-    };
-    play_on_seeds(3, adjust, async move |pool, caller| {
-        let is_here = |name: &String| pool.plan.geometry.locate(name.as_bytes()).0 == bucket;
-        let name = (0..).map(|it| format!("old{it}")).find(is_here).expect("endless");
-        let put = async || caller.server.put(name.clone(), "x").await.map_err(|it| it.to_string());
-        kill_all(pool, Role::Mender);
-        for _ in 0..top.seq {
-            put().await?;
-            pool.world.sleep(ms(100)).await;
-        }
-        let [noted, lost] = [Replica::A, Replica::B].map(|it| box_of(pool, bucket, it));
-        let site = pool.map().and_then(|map| map.partitions[0].site(Replica::A)).ok_or("no site")?;
-        let address = pool.plan.location_hint(site.array, bucket.index);
-        noted.store(address, &word(pool.plan.geometry).0.to_le_bytes());
+/// Noise is in a note when a box is lost.
+fn play_noisy_note(is_rebuilt: bool) {
+    Stage::play_among(4, async move |stage| {
+        let (pool, lost) = (&stage.pool, &stage.boxes[1]);
+        let noise = CommitNote([(); 3].map(|()| pool.world.dice.word()));
+        stage.boxes[0].store(stage.note_address(0), &noise.to_bytes());
         lost.lose_power(&pool.world);
         start_dogged_mender(pool, |config| config.rebuild_after = ms(if is_rebuilt { 200 } else { 60_000 }));
         if is_rebuilt {
-            await_map(pool, "nothing is rebuilt", |map| is_all_active(map) && !has_replica(map, &lost))
+            await_map(pool, "nothing is rebuilt", |map| is_all_active(map) && !has_replica(map, lost))
                 .await?;
         }
         pool.world.sleep(ms(3000)).await;
-        put().await
+        done(put(pool, &stage.writer, 0).await)
     });
 }
 
 #[test]
-fn a_bare_checksum_that_passes_for_a_note_closes_no_key_while_a_box_is_out() {
-    play_bare_checksum(false);
+fn noise_in_a_note_closes_no_key_while_a_box_is_out() {
+    play_noisy_note(false);
 }
 
 #[test]
-fn a_bare_checksum_that_passes_for_a_note_costs_no_bucket_in_a_rebuild() {
-    play_bare_checksum(true);
+fn noise_in_a_note_costs_no_bucket_in_a_rebuild() {
+    play_noisy_note(true);
 }
 
 /// A get has left the note on the replica that lags. One holder is then lost, and the other goes back.
@@ -422,15 +420,96 @@ fn no_note_closes_a_key_whose_loss_an_operator_has_accepted() {
     });
 }
 
-/// docs/known-issues.md. The other holder has forgotten both its slot and its note.
+/// The other holder has lost its slot and both copies of its note.
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn the_note_beside_a_damaged_slot_is_heeded() {
+    for ([lagging, forgetful, damaged], mends) in CASTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        Stage::play(async move |stage| {
+            done(stage.while_late(lagging, put(&stage.pool, &stage.writer, 0)).await)?;
+            stage.forget(forgetful);
+            stage.erase_note(forgetful);
+            wipe_slot(&stage.pool, &stage.boxes[damaged], stage.bucket);
+            if mends {
+                start_dogged_mender(&stage.pool, |_| ());
+                return stage.refuses_until_salvaged().await;
+            }
+            done_or_corrupt(get(&stage.pool, &stage.other, 0).await)
+        });
+    }
+}
+
+fn play_forgotten_note(
+    adjust: fn(&mut Recipe),
+    meanwhile: impl AsyncFn(&Stage, [usize; 2]) -> Result<(), String> + Copy + 'static,
+) {
+    for ([lagging, forgetful, late], call) in CASTS.into_iter().flat_map(|it| [(it, GET), (it, INCREMENT)]) {
+        Stage::play_on(adjust, async move |stage| {
+            done(stage.while_late(lagging, put(&stage.pool, &stage.writer, 0)).await)?;
+            meanwhile(&stage, [lagging, forgetful]).await?;
+            stage.forget_note(forgetful);
+            stage.forgets_and_calls(forgetful, late, call).await
+        });
+    }
+}
+
+#[test]
+fn a_medium_that_forgets_slot_and_note_costs_no_answer_beside_a_late_box() {
+    play_forgotten_note(|_| (), async |_, _| Ok(()));
+}
+
+#[test]
+fn a_box_with_too_little_scratch_space_waits_for_a_late_one() {
+    play_forgotten_note(|recipe| recipe.copies_notes = false, async |_, _| Ok(()));
+}
+
+/// The restart has wiped the copy. The mender cannot reach the replica that lags, so it believes the disk, and raises nothing.
+#[test]
+fn a_medium_that_forgets_slot_and_note_after_a_restart_costs_no_answer() {
+    play_forgotten_note(
+        |recipe| choose_witnesses(recipe, true),
+        async |stage, [lagging, forgetful]| {
+            let (pool, model) = (&stage.pool, &stage.boxes[forgetful]);
+            let mender = start_dogged_mender(pool, |_| ());
+            pool.network.cut(Some(mender.process.clone()), Some(stage.boxes[lagging].process()), ms(600_000));
+            restart(pool, [model]);
+            let flag = layout::Scratch::of(model.greeting()).notes_refilled;
+            pool.eventually(ms(20_000), async || require(model.word(flag) != 0, "no note is put back"))
+                .await?;
+            all_active(pool).await?;
+            pool.world.sleep(ms(500)).await;
+            kill_all(pool, Role::Mender);
+            let lags = |it: usize| header_on(pool, &stage.boxes[it], stage.bucket).map(|it| it.state.rank);
+            require((0..3).any(|it| lags(it) < lags(forgetful)), "no replica lags, so this shows nothing")
+        },
+    );
+}
+
+/// Its silence ends the wait, long before the call's deadline.
+#[test]
+fn a_frozen_box_is_out_after_a_quarter_of_the_timeout() {
+    for frozen in 0..3 {
+        Stage::play_on(
+            |recipe| recipe.copies_notes = false,
+            async move |stage| {
+                stage.boxes[frozen].process().pause_until(stage.pool.world.now() + ms(60_000));
+                done(get(&stage.pool, &stage.other, 0).await)?;
+                done(put(&stage.pool, &stage.writer, 0).await)
+            },
+        );
+    }
+}
+
+/// The height of the note can be read only beside a state of a view that is near.
+#[test]
+fn a_note_is_heeded_however_many_views_it_is_ahead() {
     Stage::play(async move |stage| {
-        done(stage.while_late(2, put(&stage.pool, &stage.writer, 0)).await)?;
-        stage.forget(0);
-        stage.boxes[0].store(stage.note_address(0), &[0; 8]);
-        wipe_slot(&stage.pool, &stage.boxes[1], stage.bucket);
-        done_or_corrupt(get(&stage.pool, &stage.other, 0).await)
+        let pool = &stage.pool;
+        let (primary, followers) = roles(&stage.writer, stage.bucket).await;
+        pool.network.cut(Some(stage.writer.process.clone()), Some(stage.boxes[2].process()), ms(600_000));
+        for (replica, number) in [(followers[0], 100), (primary, 200), (followers[0], 300)] {
+            tamper(&stage.writer, stage.bucket, replica, |header| header.promised.number = number).await;
+            done(put(pool, &stage.writer, 0).await)?;
+        }
+        stage.forgets_and_calls(1, 0, GET).await
     });
 }

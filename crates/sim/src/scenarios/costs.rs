@@ -76,13 +76,13 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
 }
 
 #[test]
-fn a_put_takes_thirteen_atomics_and_no_fence_where_visible_is_durable() {
-    costs_are(Flushing::Needless, [[7, 22, 13, 0, 4], [9, 24, 13, 0, 4], [3, 5, 0, 0, 2]]);
+fn a_put_takes_twelve_atomics_and_no_fence_where_visible_is_durable() {
+    costs_are(Flushing::Needless, [[6, 21, 12, 0, 4], [8, 23, 12, 0, 4], [4, 4, 0, 0, 2]]);
 }
 
 #[test]
 fn flushes_add_a_fence_to_each_look_and_two_to_each_swap() {
-    costs_are(Flushing::ByRequest, [[7, 31, 13, 9, 4], [9, 33, 13, 9, 4], [3, 8, 0, 3, 2]]);
+    costs_are(Flushing::ByRequest, [[6, 30, 12, 9, 4], [8, 32, 12, 9, 4], [4, 7, 0, 3, 2]]);
 }
 
 /// A writer sleeps before its copies, and another overtakes it with a put of the same key or of its neighbour.

@@ -4,7 +4,7 @@ use fabric::wire::lease_address;
 use layout::SERVER_SLOTS_START;
 use mender::admin;
 
-use super::space::{make_garbage, put_and_release, spare_one_segment};
+use super::space::{fill_as_before, make_garbage, spare_one_segment};
 use super::*;
 
 async fn is_sound(pool: &Pool) -> Result<(), String> {
@@ -79,7 +79,7 @@ fn check_takes_no_segment_that_was_reused_for_a_leak() {
             })
             .await?;
             world.sleep(ms(100)).await;
-            put_and_release(pool, &caller, 2).await?;
+            fill_as_before(pool, &caller).await?;
             assert_eq!(table(), before, "the segment's word was to come back");
             pool.start(Role::Meta);
             Ok(())

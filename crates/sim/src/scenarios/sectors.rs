@@ -45,6 +45,29 @@ fn the_slot_of_another_bucket_counts_as_damage() {
     play_misdirected_slot(SLOT_BYTES);
 }
 
+/// One folded head in 4,096 has a hash that fits a distant slot.
+#[test]
+fn a_folded_head_that_fits_by_chance_hides_no_key() {
+    for (place, seqs_ahead) in (0..3).flat_map(|place| [0, 1, 9].map(|ahead| (place, ahead))) {
+        play_on(roomy, async move |pool, caller| {
+            let (bucket, primary, [first, second]) = lone_key(pool, &caller).await;
+            let model = box_of(pool, bucket, [primary, first, second][place]);
+            pool.world.sleep(ms(20)).await;
+            let held = header_on(pool, &model, bucket).ok_or("no header")?.state.rank;
+            let head = layout::Head::Folded(protocol::Rank { seq: held.seq + seqs_ahead, ..held });
+            let word = head.to_word(&pool.plan.geometry, bucket);
+            overwrite(pool, &model, slot_on(pool, &model, bucket), &word.to_le_bytes());
+            // The history fails if the key is absent.
+            done(get(pool, &caller, 0).await)?;
+            start_dogged_mender(pool, |_| ());
+            let is_mended =
+                async || require(model.word(slot_on(pool, &model, bucket)) != word, "the head stays");
+            pool.eventually(ms(5000), is_mended).await?;
+            done(get(pool, &caller, 0).await)
+        });
+    }
+}
+
 #[test]
 fn the_head_of_another_bucket_counts_as_damage() {
     play_misdirected_slot(8);

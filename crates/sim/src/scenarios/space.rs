@@ -139,13 +139,24 @@ pub fn spare_one_segment(pool: &Pool, caller: &Caller) {
     });
 }
 
-/// Leaves one dead record on each box, with no meta or mender about.
+/// Leaves a dead record and a dead header on each box, with no meta or mender about.
 pub async fn make_garbage(pool: &Pool, caller: &Caller) -> Result<(), String> {
     [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
     put_and_release(pool, caller, 0).await?;
     done(pool.workload.call(caller, Request::Delete { key: 0, condition: Condition::Present }).await)?;
+    fold(caller, pool.plan.geometry.locate(&pool.workload.name(0)).0).await;
     pool.world.sleep(ms(100)).await;
     Ok(())
+}
+
+/// Takes as much room as [`make_garbage`] has, for key 2 and the header of an empty state.
+pub async fn fill_as_before(pool: &Pool, caller: &Caller) -> Result<(), String> {
+    let write_nothing = async |step: &replica::Step| {
+        replica::register::look(step).await?;
+        replica::register::advance(step, replica::register::plan(step)?, Tier::Put, |_| ()).await.map(drop)
+    };
+    in_steps(caller, pool.plan.geometry.locate(&pool.workload.name(0)).0, write_nothing).await;
+    put_and_release(pool, caller, 2).await
 }
 
 /// Starts a meta, and holds up what it sends to the first box once it is about to free space there.
@@ -212,7 +223,7 @@ fn a_meta_that_was_replaced_frees_nothing() {
             let successor = pool.start(Role::Meta);
             pool.world.sleep(ms(1000)).await;
             pool.kill(&successor);
-            put_and_release(pool, &caller, 2).await?;
+            fill_as_before(pool, &caller).await?;
             assert_eq!(table(), before, "the segment's word was to come back");
             pool.world.sleep(ms(1000)).await;
             done(pool.workload.call(&caller, Request::Get { key: 2 }).await)

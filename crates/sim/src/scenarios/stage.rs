@@ -8,6 +8,7 @@ use protocol::{Replica, View};
 use replica::{Fault, Retry, Step};
 
 use super::{kill_all, put};
+use crate::anatomy::Place;
 use crate::machine::{Medium, ModelBox};
 use crate::pool::{Node, Pool, Role, Software};
 use crate::recipe::{Recipe, ms};
@@ -41,6 +42,29 @@ pub fn first_primary(pool: &Pool, bucket: Bucket) -> Replica {
 
 pub fn slot_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> u64 {
     pool.anatomy(model).slots_of(bucket).next().expect("the box has the bucket")
+}
+
+/// The address of a bucket's commit note on the medium, and of its copy in scratch.
+pub fn notes_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> (u64, Option<u64>) {
+    let Place::Head { array, index } = pool.anatomy(model).place(slot_on(pool, model, bucket)) else {
+        unreachable!("a slot begins with its head")
+    };
+    (pool.plan.note(array, index), Scratch::of(model.greeting()).note(&pool.plan.geometry, array, index))
+}
+
+/// As a restart would, or a box that goes back with its memory to before its first note.
+pub fn wipe_note_copies(model: &ModelBox) {
+    let greeting = model.greeting();
+    model.store(Scratch::of(greeting).notes_start, &vec![0; greeting.bulk_bytes as usize]);
+}
+
+/// As the scrub does with an empty state.
+pub async fn fold(caller: &Caller, bucket: Bucket) {
+    let fold = async |step: &Step| {
+        step.hear_all().await;
+        replica::register::fold(step).await
+    };
+    in_steps(caller, bucket, fold).await;
 }
 
 pub fn header_on(pool: &Pool, model: &ModelBox, bucket: Bucket) -> Option<Header> {

@@ -5,7 +5,7 @@ mod two_replicas;
 mod unfinished;
 
 use fabric::wire::lease_address;
-use layout::SLOT_BYTES;
+use layout::{NOTE_BYTES, SLOT_BYTES};
 use protocol::View;
 
 use super::sectors::{bytes_at, overwrite, roomy};
@@ -19,6 +19,8 @@ struct Race {
     rival: Caller,
     boxes: [Rc<ModelBox>; 3],
     bucket: Bucket,
+    /// A medium that takes its slot back takes its commit note back too.
+    forgets_note: bool,
 }
 
 impl Race {
@@ -36,15 +38,18 @@ impl Race {
             recipe.client.timing.release_after = ms(5000);
             also(recipe);
         };
-        play_on_seeds(3, adjust, async move |pool, sleeper| {
-            let (bucket, primary, [first, second]) = lone_key(pool, &sleeper).await;
-            let rival = pool.start(Role::Server);
-            pool.world.sleep(ms(200)).await;
-            let rival = rival.caller().ok_or("no second server")?;
-            kill_all(pool, Role::Meta);
-            let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
-            story(Race { pool: pool.clone(), sleeper, rival, boxes, bucket }).await
-        });
+        for forgets_note in [false, true] {
+            let story = story.clone();
+            play_on_seeds(3, adjust, async move |pool, sleeper| {
+                let (bucket, primary, [first, second]) = lone_key(pool, &sleeper).await;
+                let rival = pool.start(Role::Server);
+                pool.world.sleep(ms(200)).await;
+                let rival = rival.caller().ok_or("no second server")?;
+                kill_all(pool, Role::Meta);
+                let boxes = [primary, first, second].map(|it| box_of(pool, bucket, it));
+                story(Race { pool: pool.clone(), sleeper, rival, boxes, bucket, forgets_note }).await
+            });
+        }
     }
 
     async fn add(&self, caller: &Caller, by: i64) -> Outcome {
@@ -58,9 +63,15 @@ impl Race {
 
     async fn remember_slot_on(&self, model: &ModelBox) -> impl Fn() {
         self.pool.world.sleep(ms(20)).await;
-        let slot = slot_on(&self.pool, model, self.bucket);
-        let old = bytes_at(model, slot, SLOT_BYTES);
-        move || overwrite(&self.pool, model, slot, &old)
+        let (slot, note) =
+            (slot_on(&self.pool, model, self.bucket), notes_on(&self.pool, model, self.bucket).0);
+        let (old, old_note) = (bytes_at(model, slot, SLOT_BYTES), bytes_at(model, note, NOTE_BYTES));
+        move || {
+            overwrite(&self.pool, model, slot, &old);
+            if self.forgets_note {
+                model.store(note, &old_note);
+            }
+        }
     }
 
     /// More servers. All have written once, so none has to look for room in its next write.
@@ -293,7 +304,7 @@ fn of_two_deletes_that_a_get_has_finished_only_one_finds_the_key() {
 
 /// No box forgets. The roll wraps while the deleter sleeps, or a get finishes its delete, but not both.
 #[test]
-fn a_delete_that_stalls_keeps_its_title() {
+fn a_delete_that_stalls_gets_its_answer() {
     for (stalls_at, wraps, for_ms) in
         [(0, true, 20), (1, true, 20), (0, true, 300), (0, false, 20), (0, false, 300)]
     {
@@ -315,7 +326,7 @@ fn a_delete_that_stalls_keeps_its_title() {
 
 /// No box forgets. Two deletes race. The winner stalls, a get finishes its delete, and the loser's answer is late.
 #[test]
-fn a_delete_that_has_lost_its_race_costs_the_winner_no_title() {
+fn a_delete_that_has_lost_its_race_costs_the_winner_no_answer() {
     Race::play(async |race| {
         let (pool, [reader]) = (&race.pool, race.others().await?);
         let delete = async |caller, key| {

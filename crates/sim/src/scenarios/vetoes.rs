@@ -271,7 +271,7 @@ fn play_put_beside_half_of_a_move(misses_second: bool) {
         let (_, caller) = super::transactions::another_server(pool).await?;
         let scene = stall_move(pool, &caller, ms(60_000), |_, it, _| raises_epoch(it)).await?;
         let bucket_of = |key: &String| pool.plan.geometry.locate(key.as_bytes()).0;
-        let is_led_by_a = |key: &String| layout::LocationHint::replicas(bucket_of(key))[0] == Replica::A;
+        let is_led_by_a = |key: &String| bucket_of(key).index % 3 == 2;
         let key = (0..).map(|number| format!("key{number}")).find(is_led_by_a).expect("a third are");
         let bucket = bucket_of(&key);
         assert_eq!(server.put(&key, "old").await, Ok(()));

@@ -30,6 +30,7 @@ fn hang_third(story: &Story) {
 fn go_back_unbroken(story: &Story) {
     let model = story.the(OLD);
     model.medium.replace(Medium::new(story.shelve(model, Vec::new()).expect("an image has been shelved")));
+    wipe_note_copies(model);
     story.pool.auditor.one_lost.set(true);
 }
 
@@ -81,9 +82,8 @@ fn a_witness_whose_disk_hangs_fails_no_call_of_a_bare_pool() {
     });
 }
 
-/// docs/known-issues.md. No connection breaks, and the get comes before anybody checks the box again.
+/// No connection breaks, and the get comes before anybody checks the box again.
 #[test]
-#[should_panic(expected = "a get finds Ok(Some(b")]
 fn a_box_that_goes_back_under_its_connections_costs_no_answer() {
     play_on(three, async |pool, writer| {
         let (story, reader) = (Story::new(pool, writer.clone(), Replica::POSITIONS), new_server(pool).await?);
@@ -94,6 +94,77 @@ fn a_box_that_goes_back_under_its_connections_costs_no_answer() {
         let found = reader.server.get("seat").await.map(|item| item.map(|it| it.value));
         require(found != Ok(Some("old".into())), &format!("a get finds {found:?}"))
     });
+}
+
+/// The reader has never seen the notch that is lost. So it would raise the old one, and find that noted.
+#[test]
+fn a_write_builds_on_no_box_that_has_gone_back_under_its_connections() {
+    for lost_puts in [1, 3] {
+        play_on(three, async move |pool, writer| {
+            let (story, other) =
+                (Story::new(pool, writer.clone(), Replica::POSITIONS), new_server(pool).await?);
+            let add = async |caller: &Caller| caller.server.increment("sold", 1, 0..=9).await;
+            story.tell(&[KillMender, Wait(100), CutFromWriter(LAGGING, 60_000), Wait(2000)]).await?;
+            require(add(&writer).await == Ok(client::Increment::Done(1)), "the first sale fails")?;
+            require(other.server.put("sold", "1").await.is_ok(), "the replica that lags gets nothing")?;
+            story.tell(&[Wait(20), Shelve(OLD)]).await?;
+            for sold in 2..2 + lost_puts {
+                require(add(&writer).await == Ok(client::Increment::Done(sold)), "a sale fails")?;
+            }
+            story.tell(&[Down(THIRD), Do(go_back_unbroken)]).await?;
+            let sold = add(&other).await;
+            require(sold != Ok(client::Increment::Done(2)), "a seat is sold twice")
+        });
+    }
+}
+
+/// A write has checked both boxes, and then sleeps from before the image is taken until the box has gone back to it.
+fn play_sleeper(lost_puts: i64) {
+    let adjust = |recipe: &mut Recipe| {
+        three(recipe);
+        (recipe.client.timing.step_limit, recipe.client.timing.release_after) = (ms(500), ms(60_000));
+    };
+    play_on(adjust, async move |pool, writer| {
+        let (story, sleeper) =
+            (Story::new(pool, writer.clone(), Replica::POSITIONS), new_server(pool).await?);
+        let add = async |caller: &Caller| caller.server.increment("sold", 1, 0..=9).await;
+        kill_all(pool, Role::Meta);
+        pool.network.cut(Some(sleeper.process.clone()), Some(story.the(THIRD).process()), ms(600_000));
+        story.tell(&[KillMender, Wait(100), CutFromWriter(LAGGING, 60_000), Wait(2000)]).await?;
+        // Each has turned the pages that its connections need.
+        for caller in [&writer, &sleeper, &writer, &sleeper] {
+            require(caller.server.put("sold", "1").await.is_ok(), "a put fails")?;
+        }
+        pool.world.sleep(ms(20)).await;
+        let process = sleeper.process.clone();
+        let asleep = upon(pool, move |pool, access, place| {
+            // It reads the value once both boxes have passed.
+            let strikes = matches!(place, Place::Heap { .. }) && Rc::ptr_eq(access.sender, &process);
+            strikes.then(|| process.pause_until(pool.world.now() + ms(100))).is_some()
+        });
+        let meanwhile = async {
+            asleep.await?;
+            story.tell(&[Wait(5), Shelve(OLD)]).await?;
+            for sold in 2..2 + lost_puts {
+                require(add(&writer).await == Ok(client::Increment::Done(sold)), "a sale fails")?;
+            }
+            story.tell(&[Down(THIRD), Do(go_back_unbroken)]).await
+        };
+        let (staged, sold) = futures::join!(meanwhile, add(&sleeper));
+        staged.and(require(sold != Ok(client::Increment::Done(2)), "a seat is sold twice"))
+    });
+}
+
+#[test]
+fn a_sleeper_secures_nothing_on_a_box_that_has_gone_back() {
+    play_sleeper(3);
+}
+
+/// docs/known-issues.md. The sleeper raises the notch to just where the lost write had.
+#[test]
+#[should_panic(expected = "a seat is sold twice")]
+fn a_sleeper_hides_no_single_write_that_a_box_has_lost_with_its_memory() {
+    play_sleeper(1);
 }
 
 /// A witness hangs, so the round that secures what a get has found is still open when the lease ends.
@@ -123,10 +194,10 @@ fn commit_notes_are_durable_when_their_write_is_answered() {
         let map = pool.map().ok_or("there is no map")?;
         for (who, replica) in [(OLD, Replica::A), (LAGGING, Replica::B)].repeat(3) {
             story.tell(&[Put]).await?;
-            let note = pool.plan.location_hint(map.partitions[0].site(replica).ok_or("no site")?.array, 0);
+            let note = pool.plan.note(map.partitions[0].site(replica).ok_or("no site")?.array, 0);
             let medium = story.the(who).medium.borrow();
             require(
-                medium.earlier_words(note).all(|it| it == medium.word(note)),
+                medium.is_durable(note as usize..note as usize + layout::NOTE_BYTES),
                 "a power loss would undo a note",
             )?;
         }

@@ -192,7 +192,7 @@ fn a_write_is_never_undone_if_its_primary_goes_down_amid_it_or_the_next() {
         story.tell(&[Miss(0), Wait(20), Shelve(OLD)]).await?;
         let primary = story.the(THIRD).clone();
         let cut = upon(pool, move |pool, access, place| {
-            let is_note = place == Place::LocationHint && is_from(access, Role::Server);
+            let is_note = place == Place::CommitNote && is_from(access, Role::Server);
             (is_note && Rc::ptr_eq(access.target, &primary))
                 .then(|| primary.lose_power(&pool.world))
                 .is_some()

@@ -115,6 +115,26 @@ fn only_one_of_those_deletes_finds_the_key_however_much_is_written_meanwhile() {
     }
 }
 
+/// The rival's delete is on all three replicas and has been folded, when the sleeper comes to copy its own.
+#[test]
+fn a_delete_does_not_take_a_folded_twin_for_its_own() {
+    Race::play(async |race| {
+        let (pool, [reader]) = (&race.pool, race.others().await?);
+        done(pool.workload.call(&reader, delete(0)).await)?;
+        let go_back = race.remember_slot().await;
+        let overtake = async {
+            race.falls_asleep(true).await?;
+            go_back();
+            done(pool.workload.call(&race.rival, delete(1)).await)?;
+            fold(&reader, race.bucket).await;
+            let is_folded =
+                |it: &Rc<ModelBox>| layout::Head::is_folded(it.word(slot_on(pool, it, race.bucket)));
+            require(race.boxes.iter().all(is_folded), "nothing is folded, so this shows nothing")
+        };
+        futures::join!(overtake, pool.workload.call(&race.sleeper, delete(1))).0
+    });
+}
+
 /// The rival's write is acknowledged first. The sleeper's twin then lands on the primary, and its author dies.
 #[test]
 fn the_note_of_a_write_vouches_for_no_twin_that_a_dead_writer_has_left() {
@@ -138,10 +158,9 @@ fn the_note_of_a_write_vouches_for_no_twin_that_a_dead_writer_has_left() {
     }
 }
 
-/// The sleeper has yet to leave its notes when a new view leaves its state out. Later writes reach all three boxes, and
-/// their location hints replace the note on the first follower.
+/// The sleeper has yet to leave its notes when a new view leaves its state out. Later writes reach all three boxes.
 #[test]
-fn a_hint_in_place_of_a_note_gets_no_write_of_an_earlier_view_acknowledged() {
+fn later_writes_get_no_write_of_an_earlier_view_acknowledged() {
     Race::play_on(
         |recipe| recipe.on_disk = false,
         async |race| {
@@ -167,7 +186,7 @@ fn a_hint_in_place_of_a_note_gets_no_write_of_an_earlier_view_acknowledged() {
     );
 }
 
-/// Both twins have the same initials, and the same place for their signatures. Each author misses another follower.
+/// Both twins have the same place for their signatures, and authors that are nearly alike. Each author misses another follower.
 fn play_namesakes(sleeps_after_swap: bool, also: fn(&mut Recipe), meanwhile: fn(&Race)) {
     for lagging in [1, 2] {
         Race::play_on(also, async move |race| {
@@ -179,7 +198,7 @@ fn play_namesakes(sleeps_after_swap: bool, also: fn(&mut Recipe), meanwhile: fn(
                     let plan = register::plan(step)?.by_author(author);
                     let base = step.record_at(plan.base(), false).await?.1.header.state.clone();
                     let state = plan.next_state(step, base);
-                    let prepared = register::prepare(step, plan, state, layout::Tier::Put, false).await?;
+                    let prepared = register::prepare(step, plan, state, layout::Tier::Put).await?;
                     if let register::Outcome::Won(won) = register::propose(step, prepared).await {
                         let _ = won.commit(step, || (), || acknowledged.update(|it| it + 1)).await;
                     }
@@ -219,9 +238,8 @@ fn no_signature_hides_that_of_a_twin_with_the_same_initials() {
     play_namesakes(false, behind_cards, |_| ());
 }
 
-/// docs/known-issues.md. The later twin is on the primary, and other writes have replaced the signature of the first.
+/// The later twin is on the primary, and other writes have replaced the signature of the first.
 #[test]
-#[should_panic(expected = "both twins are acknowledged")]
 fn a_twin_that_lands_after_a_long_stall_is_not_acknowledged_for_its_initials() {
     play_namesakes(false, |_| (), overwrite_rolls);
 }
