@@ -81,7 +81,7 @@ pub(crate) fn locating_checksum(seed: u64, bytes: &[u8]) -> u64 {
 }
 
 #[inline]
-pub(crate) fn locator(bytes: &[u8]) -> u16 {
+fn locator(bytes: &[u8]) -> u16 {
     let parity = |word: u64| u64::from(word.count_ones() & 1);
     let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
     let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);

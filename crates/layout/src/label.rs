@@ -16,7 +16,7 @@ use protocol::{BoxId, BoxSet, History, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{LABELS_START, PoolId, label_room_bytes};
-use crate::map::{Map, MapVersion, unless_at_end};
+use crate::map::{Map, MapVersion};
 
 /// The first word of a region. It is read only to explain why there is no label.
 pub const MAGIC: [u8; 8] = [b'p', b'p', b'o', b'o', b'l', FORMAT_VERSION, format_check(FORMAT_VERSION), 0];
@@ -106,14 +106,6 @@ pub struct Nameplate {
     pub series: MapVersion,
     /// The pool's time, if its nodes were on several machines. The first of them to come back is not believed at once.
     pub kept_ms: Option<u64>,
-    /// How many replicas that map has on the box from moves, ended or not. It tells `recover-map` of one that the disk has
-    /// forgotten. Without any, the bytes end before this field.
-    #[serde(skip_serializing_if = "is_zero", deserialize_with = "unless_at_end")]
-    pub moved_in: usize,
-}
-
-fn is_zero(count: &usize) -> bool {
-    *count == 0
 }
 
 impl Nameplate {
@@ -122,7 +114,6 @@ impl Nameplate {
     pub fn of(map: &Map, box_id: BoxId, heartbeat: (Term, u64), kept_ms: Option<u64>) -> Nameplate {
         let series = map.member(box_id).map_or(MapVersion::default(), |member| member.series);
         let members = map.members_that(|_, _| true);
-        let moved_in = map.replicas_on(box_id).filter(|(.., site)| site.has_moved()).count();
         Nameplate {
             pool: map.pool(),
             history: map.history,
@@ -132,7 +123,6 @@ impl Nameplate {
             members,
             series,
             kept_ms,
-            moved_in,
         }
     }
 }

@@ -426,6 +426,13 @@ impl Map {
         }
     }
 
+    /// Whether a box has a replica that counts only among three, because of what `recover-map` may have forgotten.
+    pub fn doubts_since_recovery(&self, box_id: BoxId) -> bool {
+        let is_uncompared = |(id, replica, _)| self.partition(id).membership.uncompared().contains(replica);
+        self.member(box_id).is_some_and(|member| member.is_superseded)
+            || self.replicas_on(box_id).any(is_uncompared)
+    }
+
     pub fn to_ballot(&self) -> Ballot {
         Ballot { term: self.term, version: self.version.0 }
     }

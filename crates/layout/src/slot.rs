@@ -19,7 +19,7 @@
 use protocol::{Answer, Rank, Remains, Vote};
 
 use crate::bits::{RankPacking, bits, checksum_words};
-use crate::geometry::{Array, Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
+use crate::geometry::{Bucket, Extent, Fingerprint, Geometry, PartitionId, SLOT_BYTES};
 use crate::head::{CHECK_BITS, Head};
 use crate::record::{Entry, Header, Role};
 
@@ -121,11 +121,6 @@ impl Slot {
     pub fn initial(geometry: &Geometry, bucket: Bucket) -> Slot {
         let head = Slot::initial_head(geometry, bucket.index);
         Slot { head, summary: folded_words(geometry, bucket, head) }
-    }
-
-    /// What each slot of an array is given when that is freed. Its head is not sound.
-    pub fn freed(geometry: &Geometry, array: Array) -> Slot {
-        Slot { head: 0, summary: [checksum_words(geometry.seed, [array.0.into()]); 3] }
     }
 
     /// The head of a bucket that has never been written. It is the same in every partition.
@@ -285,7 +280,7 @@ impl Slot {
         let rank_under = |head| Some(Slot { head, ..*self }.summary(geometry, bucket)?.rank());
         let exactly = self.readable_head(geometry, bucket).and_then(rank_under);
         // The summary may be that of an earlier head, or of a swap that lost.
-        // It has only that head's short check, which a run of wiped or freed slots would pass now and then.
+        // It has only that head's short check, which a run of wiped slots would pass now and then.
         let is_blank = self.summary == [self.summary[0]; 3];
         let trace = rank_under(self.tied_head(geometry, bucket)).filter(|_| !is_blank);
         if self.is_quarantined() {

@@ -5,19 +5,16 @@
 //! takes its position back, as a replica that has restarted. It can do so while its partition is being searched, for
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
 //!
-//! A word that is wiped looks like that of a free array. So an array counts as free only if its slots say so too:
-//! each is blank, or has the [mark](Slot::freed) of one that was freed. A word that has gone back names an earlier owner.
-//! So the slots must be that owner's, and an array that was left behind must have no forgotten write. Slots may have
-//! gone back too, so none speaks for the others. If all have, the records in the heap may still tell.
-
-use std::collections::BTreeSet;
+//! An array that may have taken a position, and cannot be given one, is a [`Stray`]. A word that has gone back names an earlier
+//! owner, so the slots must bear it out. If the word says "free", or the slots have gone back too, nothing shows the heir. That is
+//! why a recovered map [believes no two replicas](protocol::Membership::await_comparison).
 
 use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Array, BoxId, Bucket, Deed, Map, Owner, Partition, PartitionId, Plan, Site, Slot};
+use layout::{Array, BoxId, Bucket, Deed, Map, Owner, PartitionId, Plan, Site, Slot};
 use meta::sweep::{array_table, level};
-use protocol::{Generation, Replica};
+use protocol::{Generation, Rank, Replica};
 
 use crate::forgotten::{GENERATIONS_LEAP, Shown, TRUST_GENERATIONS_LEAP, rank_in};
 use crate::search::{ARRAYS_IN_FLIGHT_MAX, Part, Searcher, Sign};
@@ -78,13 +75,14 @@ pub async fn heirs(link: &Link, plan: &Plan, map: &Map, box_id: BoxId) -> Result
     Ok((0..).map(Array).zip(table).zip(words).filter_map(heir).filter(|it| it.is_due(map)).collect())
 }
 
-/// A box's arrays that may have taken a position, and have not been given one.
-#[derive(Default)]
-pub struct Strays {
-    /// The partitions of those whose deeds are missing or damaged, have no owner, or could not be followed.
-    pub known: Vec<PartitionId>,
-    /// One has been in use, and nothing says for which partition.
-    pub may_have_any: bool,
+#[derive(Clone, Copy)]
+pub enum Stray {
+    /// Its word is damaged or is not that of its slots, so nothing says for which partition.
+    OfAny,
+    /// Its deed is damaged or could not be followed, it has a forgotten state, or the map has its move under way.
+    Of(PartitionId),
+    /// It has no deed, and the map does not know its move. That takes no damage: a mender may have died as the move ended.
+    WithoutDeed(PartitionId),
 }
 
 /// `box_id` is the box's place in the map.
@@ -94,145 +92,71 @@ pub async fn strays(
     plan: &Plan,
     map: &Map,
     box_id: Option<BoxId>,
-) -> Result<Strays, Setback> {
+) -> Result<Vec<Stray>, Setback> {
     let geometry = &plan.geometry;
     let table = link.read(plan.array_table, geometry.arrays as usize * 8, Flush::Yes);
     let (table, deeds) = searcher.patiently(try_join(table, read(link, plan))).await?;
     let named = Vec::from_iter(box_id.into_iter().flat_map(|box_id| map.replicas_on(box_id)));
-    // A move that the map has under way may have ended in the generation before the first forgotten one.
-    let may_be_due = |id, deed: Deed| {
-        map.partition(id).has_forgotten(Deed { generation: Generation(deed.generation.0 + 1), ..deed })
-    };
-    let (mut strays, mut owned, mut uses) = (Vec::new(), Vec::new(), Vec::new());
-    for ((array, word), deed) in (0..).map(Array).zip(layout::words(&table)).zip(deeds) {
-        let owner = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions);
-        let placed =
-            named.iter().find(|(_, replica, site)| site.array == array && *replica != Replica::Incoming);
-        let placed = placed.map(|&(id, _, site)| site.owner(id));
-        if let Some(owner) = owner.filter(|_| owner == placed) {
-            owned.push((array, owner.partition, true));
-            continue;
-        }
-        if let Some(owner) = owner.filter(|_| word == layout::array_word(owner)) {
-            // A replica of birth 0 has never moved.
-            let deed = Deed::from_word(deed, geometry, array, owner);
-            let is_stray = owner.birth != 0 && deed.is_none_or(|deed| may_be_due(owner.partition, deed));
-            strays.extend(is_stray.then_some(owner.partition));
-            owned.push((array, owner.partition, is_stray));
-            continue;
-        }
-        // A deed fits only its own replica.
-        for owner in searcher.owners_of(geometry, array, deed).into_iter().filter(|&it| Some(it) != placed) {
-            let deed = Deed::from_word(deed, geometry, array, owner);
-            strays.extend(
-                deed.is_some_and(|deed| may_be_due(owner.partition, deed)).then_some(owner.partition),
-            );
-        }
-        uses.push((array, None));
-    }
-    // Nothing tells a replica that was left behind from an heir whose words have gone back to those of that replica.
-    let look = async |(array, id, is_known): (Array, PartitionId, bool)| {
-        let from = if is_known { Generation::default() } else { map.partition(id).forgotten_from };
-        let sign = states_in(searcher, link, plan, array, id, from).await?;
-        Ok::<_, Setback>((array, id, is_known, sign))
-    };
-    let looks = stream::iter(owned).map(look).buffer_unordered(ARRAYS_IN_FLIGHT_MAX);
-    for (array, id, is_known, sign) in looks.try_collect::<Vec<_>>().await? {
-        if sign == Sign::Found && !is_known {
-            strays.push(id);
-        }
-        uses.push((array, (sign != Sign::Nothing).then_some(id)));
-    }
     // No replica can have come to a box that has one of every partition.
-    let lacks_some = named.iter().filter(|it| it.1 != Replica::Incoming).count() < map.partitions.len();
-    let looks = stream::iter(uses.into_iter().filter(|_| lacks_some))
-        .map(|(array, owner)| has_other_use(searcher, link, plan, map, array, owner));
-    let may_have_any = looks.buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_any(async |it| it).await?;
-    Ok(Strays { known: strays, may_have_any })
+    if named.iter().filter(|it| it.1 != Replica::Incoming).count() == map.partitions.len() {
+        return Ok(Vec::new());
+    }
+    let stray = async |((array, word), deed): ((Array, u64), u64)| {
+        let Some(owner) = layout::array_owner(word).filter(|it| it.partition.0 < geometry.partitions) else {
+            return Ok((!layout::is_free_array(word)).then_some(Stray::OfAny));
+        };
+        let id = owner.partition;
+        let place = named.iter().find(|&&(id, _, site)| site.array == array && site.owner(id) == owner);
+        let sign = slots_of(searcher, link, plan, map, array, id).await?;
+        // A move that the map has under way may have ended in the generation before the first forgotten one.
+        let may_be_due = |deed: Deed| {
+            map.partition(id).has_forgotten(Deed { generation: Generation(deed.generation.0 + 1), ..deed })
+        };
+        // A replica of birth 0 has never moved.
+        let has_moved = owner.birth != 0;
+        Ok::<_, Setback>(match place {
+            _ if sign == Sign::Found => Some(Stray::OfAny),
+            Some((_, replica, _)) => (*replica == Replica::Incoming).then_some(Stray::Of(id)),
+            None if word != layout::array_word(Some(owner)) => Some(Stray::OfAny),
+            None if has_moved && deed == 0 => Some(Stray::WithoutDeed(id)),
+            None if has_moved && Deed::from_word(deed, geometry, array, owner).is_none_or(may_be_due) => {
+                Some(Stray::Of(id))
+            }
+            // Nothing tells a replica that was left behind from an heir whose words have gone back to those of that replica.
+            None => (sign == Sign::Owned).then_some(Stray::Of(id)),
+        })
+    };
+    let arrays = stream::iter((0..).map(Array).zip(layout::words(&table)).zip(deeds));
+    let strays: Vec<_> = arrays.map(stray).buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_collect().await?;
+    Ok(strays.into_iter().flatten().collect())
 }
 
-/// The partitions that a box has taken writes of, though `map` does not place them there, and no move that has been
-/// followed came later. Its table of arrays and its slots are not asked.
-pub async fn forgotten_in_heap(
+/// [`Sign::Found`] if some slot of an array is another partition's than its `owner`'s.
+async fn slots_of(
     searcher: &Searcher<'_>,
     link: &Link,
     plan: &Plan,
     map: &Map,
-    box_id: Option<BoxId>,
-) -> Result<BTreeSet<PartitionId>, Setback> {
-    let is_elsewhere =
-        |it: &Partition| it.on(|placed| Some(placed) == box_id).without(Replica::Incoming).is_empty();
-    let unexplained_from = |it: &Partition| {
-        it.followed.iter().map(|deed| Generation(deed.generation.0 + 1)).fold(it.forgotten_from, Ord::max)
-    };
-    let suspects = map.each_partition().filter(|(_, it)| is_elsewhere(it));
-    searcher
-        .search_heap(link, plan, &Vec::from_iter(suspects.map(|(id, it)| (id, unexplained_from(it)))))
-        .await
-}
-
-/// Looks through an array for a state of `partition` whose generation is at least `from`.
-async fn states_in(
-    searcher: &Searcher<'_>,
-    link: &Link,
-    plan: &Plan,
     array: Array,
-    partition: PartitionId,
-    from: Generation,
+    owner: PartitionId,
 ) -> Result<Sign, Setback> {
-    let judge = |shown| match shown {
-        Shown::Sound(rank) if rank.generation() >= from => Sign::Found,
-        Shown::Sound(_) => Sign::Owned,
-        Shown::Damaged(_) => Sign::Nothing,
+    let (geometry, from) = (&plan.geometry, map.partition(owner).forgotten_from);
+    let bucket = |index| Bucket { partition: owner, index };
+    let judge = |rank: Rank| if rank.generation() >= from { Sign::Owned } else { Sign::Nothing };
+    let glance = |index, slot: Slot| match slot.whole_rank(geometry, bucket(index)) {
+        Some(rank) => Some(judge(rank)),
+        None => slot.identify(geometry, index).map(|_| Sign::Found),
     };
-    let glance = |index, slot: Slot| match slot.summary(&plan.geometry, Bucket { partition, index }) {
-        Some(summary) => Some(judge(Shown::Sound(summary.rank()))),
-        None => (slot == Slot::freed(&plan.geometry, array)).then_some(Sign::Nothing),
+    let examine = async |index, slot| match rank_in(link, plan, bucket(index), slot).await? {
+        Shown::Sound(rank) => Ok(judge(rank)),
+        Shown::Damaged(_) => Ok(Sign::Nothing),
     };
-    let examine = async |index, slot| rank_in(link, plan, Bucket { partition, index }, slot).await.map(judge);
-    let part = |level| Part { array, level, partition: Some(partition) };
-    let mut sign = searcher.search(link, plan, part(0), glance, examine).await?;
-    if sign == Sign::Owned {
-        for level in 1..=searcher.patiently(level(link, plan)).await? {
-            sign = sign.max(searcher.search(link, plan, part(level), glance, examine).await?);
-        }
+    let mut sign = Sign::Nothing;
+    for level in 0..=searcher.patiently(level(link, plan)).await? {
+        let part = Part { array, level, partition: None };
+        sign = sign.max(searcher.search(link, plan, part, glance, examine).await?);
     }
     Ok(sign)
-}
-
-/// Whether any slot shows that an array has been used otherwise than by `owner`, or at all if it has none.
-async fn has_other_use(
-    searcher: &Searcher<'_>,
-    link: &Link,
-    plan: &Plan,
-    map: &Map,
-    array: Array,
-    owner: Option<PartitionId>,
-) -> Result<bool, Setback> {
-    let (geometry, mark) = (&plan.geometry, Slot::freed(&plan.geometry, array));
-    let foreign = |index, slot: Slot| {
-        let is_own =
-            owner.is_some_and(|partition| slot.whole_rank(geometry, Bucket { partition, index }).is_some());
-        if is_own { None } else { slot.identify(geometry, index) }
-    };
-    // The level word is not believed either. So the places of later levels may hold anything, and only a forgotten state counts.
-    for level in (0..).take_while(|&level| level == 0 || plan.allows(level)) {
-        let is_telling = |index, slot: Slot| match (level, owner) {
-            (0, None) => slot != Slot::default() && slot != mark,
-            (0, Some(_)) => slot == mark || foreign(index, slot).is_some(),
-            _ => foreign(index, slot)
-                .is_some_and(|(id, rank)| rank.generation() >= map.partition(id).forgotten_from),
-        };
-        let judge = |index, slot| if is_telling(index, slot) { Sign::Found } else { Sign::Nothing };
-        let part = Part { array, level, partition: None };
-        let glance = |index, slot| Some(judge(index, slot));
-        let sign =
-            searcher.search(link, plan, part, glance, async |index, slot| Ok(judge(index, slot))).await?;
-        if sign == Sign::Found {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Whether an array that the map does not name is an heir that was found only after its partition had served again.

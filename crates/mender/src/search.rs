@@ -5,21 +5,17 @@
 //! for as long as the box has not restarted. A mender searches in turns, between which it lets other boxes in.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{BootId, Broken, Flush, Host, Link, Pass, Time};
-use layout::{Array, Deed, Geometry, Header, Owner, PartitionId, Plan, SLOT_BYTES, Slot};
-use protocol::Generation;
+use layout::{Array, PartitionId, Plan, SLOT_BYTES, Slot};
 use replica::board;
 
 use crate::setback::Setback;
 
 const SLOTS_PER_READ: u32 = 8192;
-const HEAP_BYTES_PER_READ: u64 = 1 << 20;
-/// The reads of a heap overlap by this much, which is more than a header that is looked for takes, with its first key.
-const HEAP_OVERLAP_BYTES: u64 = 4 << 10;
 /// How many arrays of one box are searched at once.
 pub const ARRAYS_IN_FLIGHT_MAX: usize = 16;
 
@@ -37,7 +33,7 @@ pub struct Part {
 pub enum Sign {
     #[default]
     Nothing,
-    /// A state of the partition that the slots are taken for.
+    /// A forgotten state of the partition that the array's word names.
     Owned,
     Damage,
     /// This ends the search.
@@ -57,10 +53,6 @@ pub struct Searcher<'a> {
     turn_ends: Option<Time>,
     /// Its turn has ended too early, so what it has returned says nothing.
     pub has_paused: Cell<bool>,
-    /// See [`Searcher::owners_of`].
-    owners: RefCell<BTreeMap<(Array, u64), Vec<Owner>>>,
-    /// By boot: how far the heap has been read, and whose records it has shown.
-    heaps: RefCell<BTreeMap<u64, (u64, BTreeSet<PartitionId>)>>,
     /// Set whenever a search gets further.
     pub has_advanced: Cell<bool>,
 }
@@ -74,8 +66,6 @@ impl<'a> Searcher<'a> {
             progress: Progress::default(),
             turn_ends: None,
             has_paused: Cell::new(false),
-            owners: RefCell::default(),
-            heaps: RefCell::default(),
             has_advanced: Cell::new(false),
         }
     }
@@ -121,41 +111,6 @@ impl<'a> Searcher<'a> {
 
     pub async fn patiently<T>(&self, read: impl Future<Output = Result<T, Broken>>) -> Result<T, Setback> {
         Ok(self.host.timeout(self.patience, read).await.ok_or(Setback::Changed("a box hangs"))??)
-    }
-
-    /// The replicas that an array's deed fits. Trying all takes too long to do it in each session.
-    pub fn owners_of(&self, geometry: &Geometry, array: Array, deed: u64) -> Vec<Owner> {
-        let try_all = || {
-            let partitions = (0..geometry.partitions).map(PartitionId).take_while(|_| deed != 0);
-            let owners =
-                partitions.flat_map(|partition| (1..=u8::MAX).map(move |birth| Owner { partition, birth }));
-            owners.filter(|&owner| Deed::from_word(deed, geometry, array, owner).is_some()).collect()
-        };
-        self.owners.borrow_mut().entry((array, deed)).or_insert_with(try_all).clone()
-    }
-
-    /// Those of the `suspects` that have a record anywhere in a box's heap: see [`Header::identify`].
-    pub async fn search_heap(
-        &self,
-        link: &Link,
-        plan: &Plan,
-        suspects: &[(PartitionId, Generation)],
-    ) -> Result<BTreeSet<PartitionId>, Setback> {
-        let (boot, end) = (link.greeting().boot.0, plan.segment_start(plan.segments));
-        let (mut next, mut found) = self.heaps.borrow().get(&boot).cloned().unwrap_or_default();
-        next = next.max(plan.segment_start(0));
-        found.retain(|id| suspects.iter().any(|it| it.0 == *id));
-        while next < end && found.len() < suspects.len() {
-            let length = (end - next).min(HEAP_BYTES_PER_READ + HEAP_OVERLAP_BYTES);
-            let bytes = self.patiently(link.read(next, length as usize, Flush::No)).await?;
-            for offset in (0..length.min(HEAP_BYTES_PER_READ)).step_by(8) {
-                found.extend(Header::identify(plan, next + offset, &bytes[offset as usize..], suspects));
-            }
-            next += HEAP_BYTES_PER_READ;
-            self.heaps.borrow_mut().insert(boot, (next, found.clone()));
-            self.has_advanced.set(true);
-        }
-        Ok(found)
     }
 
     /// What a part shows. A slot that `glance` cannot judge goes to `examine`, which may read more.

@@ -3,6 +3,8 @@
 //! A disk that has passed the check of its [witnesses](crate::witness) has all that was answered with its help, unless
 //! both other replicas have that. So two such replicas hold all that was answered.
 //!
+//! After `recover-map` a disk may pass, and yet be [one that a lost map has left behind](Membership::await_comparison). That is not believed.
+//!
 //! A disk that an operator has trusted may not. Before it is believed, history [forks](Fork): the third replica is given up.
 
 use crate::membership::Membership;
@@ -22,6 +24,7 @@ fn pair(
 ) -> Option<(ReplicaSet, ReplicaSet)> {
     let pair = present.without(Replica::Incoming) & membership.members();
     let restarted = pair.minus(membership.active());
+    let passed = passed.minus(membership.uncompared());
     (pair.len() == 2 && !restarted.is_empty() && passed.includes(restarted)).then_some((pair, restarted))
 }
 
@@ -95,4 +98,20 @@ fn a_trusted_replica_is_believed_only_once_the_third_is_given_up_and_out_of_ever
     let before = membership;
     Belief::shown_by(&membership, pair, pair).expect("both are fenced").activate(&mut membership);
     assert!(crate::Floor::must_rise(&before, &membership));
+}
+
+#[test]
+fn an_uncompared_replica_is_not_believed_until_an_operator_vouches_for_it() {
+    let pair = ReplicaSet::from(Replica::A).with(Replica::B);
+    let mut membership = Membership::new(Default::default());
+    membership.await_comparison(ReplicaSet::ALL);
+    membership.follow_move(Replica::A);
+    membership.restart(Replica::B);
+    for replica in pair.iter() {
+        assert!(Belief::shown_by(&membership, pair, pair).is_none());
+        assert!(Fork::shown_by(&membership, pair, pair).is_none());
+        membership.vouch_for(replica);
+        membership.trust(replica);
+    }
+    assert!(Fork::shown_by(&membership, pair, pair).is_some());
 }

@@ -80,6 +80,8 @@ pub struct Membership {
     /// No step of a generation below this can reach the replica.
     fenced: PerReplica<Generation>,
     moving: Option<Move>,
+    /// See [`Membership::await_comparison`].
+    uncompared: ReplicaSet,
     /// How often an operator has had buckets salvaged.
     salvages: u32,
     /// The latest time at which that has been, in milliseconds since 1970.
@@ -95,6 +97,7 @@ impl Membership {
             status,
             fenced: PerReplica([generation; 4]),
             moving: None,
+            uncompared: ReplicaSet::EMPTY,
             salvages: 0,
             salvaged_at_ms: 0,
         }
@@ -138,6 +141,11 @@ impl Membership {
     /// The replicas that are [`Status::Trusted`].
     pub fn trusted(&self) -> ReplicaSet {
         ReplicaSet::of(|replica| matches!(self.status[replica], Status::Trusted { .. }))
+    }
+
+    /// See [`Membership::await_comparison`].
+    pub fn uncompared(&self) -> ReplicaSet {
+        self.uncompared
     }
 
     /// The members that no step of a generation below `generation` can reach.
@@ -189,6 +197,18 @@ impl Membership {
         }
     }
 
+    /// Marks positions whose replicas a lost map may have left behind, by a move to a box that shows nothing of it. Such a disk
+    /// passes its checks and lacks answered writes. So it is never [believed](crate::Belief), and must catch up beside both others.
+    /// No step may reach it before it has been [let in](Membership::restart) again.
+    pub fn await_comparison(&mut self, replicas: ReplicaSet) {
+        self.uncompared = self.uncompared | (replicas & self.members()).without(Replica::Incoming);
+    }
+
+    /// Takes that mark away, on an operator's word. The replica must be [trusted](Membership::trust) instead.
+    pub fn vouch_for(&mut self, replica: Replica) {
+        self.uncompared = self.uncompared.without(replica);
+    }
+
     /// Has the incoming replica catch up once more, after a veto. It keeps what it has.
     pub fn repeat_pass(&mut self) {
         self.begin_generation();
@@ -211,9 +231,12 @@ impl Membership {
     /// Takes up a move to `position` that a forgotten map has ended, before any step has used that position. Its replica
     /// was complete, so it counts as one that has restarted. A move that was under way has ended, one way or the other.
     pub fn follow_move(&mut self, position: Replica) {
+        // It may have moved again.
+        let uncompared = self.uncompared;
         self.forget(Replica::Incoming);
         self.forget(position);
         self.let_in(position);
+        self.await_comparison(uncompared);
     }
 
     /// A position for a [blank](Membership::add_blank) replica, if fewer than two are left.
@@ -234,6 +257,7 @@ impl Membership {
     /// Gives a replica up, whatever that costs. That takes an operator's word.
     pub fn forget(&mut self, replica: Replica) {
         self.status[replica] = Status::Lost;
+        self.uncompared = self.uncompared.without(replica);
         if replica == Replica::Incoming {
             self.moving = None;
         }
@@ -279,5 +303,6 @@ impl Membership {
             _ => replica,
         };
         self.status[position] = Status::Active;
+        self.uncompared = self.uncompared.without(position);
     }
 }

@@ -22,9 +22,9 @@ fn readable_head(slot: Slot) -> Option<u64> {
 
 /// One in some ten thousand would pass for the summary of a random rank, and an empty disk has millions.
 #[test]
-fn a_slot_that_is_wiped_or_freed_leaves_no_trace() {
+fn a_slot_that_is_wiped_leaves_no_trace() {
     let filled = |word| Slot { head: word, summary: [word; 3] };
-    for slot in [filled(0), filled(!0), Slot::freed(&GEOMETRY, layout::Array(3))] {
+    for slot in [filled(0), filled(!0)] {
         let tells =
             |&index: &u32| slot.remains(&GEOMETRY, layout::Bucket { index, ..BUCKET }).shown_rank().is_some();
         assert_eq!((0..300_000).filter(tells).count(), 0, "ranks have been read from {slot:?}");

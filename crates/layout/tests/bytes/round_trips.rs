@@ -76,7 +76,8 @@ proptest! {
     fn array_words(owner in samples::owner()) {
         let word = layout::array_word(owner);
         prop_assert_eq!(layout::array_owner(word), owner);
-        prop_assert_eq!(word == 0, owner.is_none());
+        prop_assert_eq!(layout::is_free_array(word), owner.is_none());
+        prop_assert!(!layout::is_free_array(0), "a word that is wiped passes for a free one");
     }
 
     #[test]

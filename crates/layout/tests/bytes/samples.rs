@@ -218,7 +218,6 @@ pub fn label() -> Label {
 /// One that takes as many bytes as any can.
 pub fn nameplate() -> Nameplate {
     Nameplate {
-        moved_in: 0,
         pool: layout::PoolId(u64::MAX),
         history: protocol::History::after([], u64::MAX, u64::MAX),
         box_id: BoxId(127),

@@ -286,6 +286,7 @@ async fn rewrite_labels(
         }
         traces.apply(&mut map);
     }
+    evidence.await_all_replicas(&mut map);
     evidence.trust_what_is_unproved(&mut map);
     recruit.iter().for_each(|it| it.enter(&mut map));
     map.raise_all_floors(time_for_floors(host));

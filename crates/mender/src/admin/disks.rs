@@ -71,7 +71,7 @@ fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<(String, &'stat
             );
             (why, "those, or for their third box")
         }
-        _ if member.is_superseded => (
+        _ if map.doubts_since_recovery(box_id) => (
             "is not believed: a map that `recover-map` has given up may have moved keys away from it".into(),
             third,
         ),
@@ -126,7 +126,8 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
         return Err(refuse("a restore has given that disk up, so it counts as empty"));
     }
     // A third box may look well from here, and be of no use to the mender.
-    let is_in_doubt = member.is_superseded || examined.examined.verdict == Verdict::Unknown;
+    let is_in_doubt =
+        canvass.map.doubts_since_recovery(box_id) || examined.examined.verdict == Verdict::Unknown;
     if !is_in_doubt && !is_needed(&canvass, box_id) {
         return Err(refuse("no key waits because of that disk"));
     }

@@ -3,24 +3,24 @@
 //! Any box may have been given replicas, and only that box can say so. So each must be heard, or be **given up** by the
 //! operator. One that has a replica of every partition is an exception, for none can have moved to it.
 //!
-//! A box that is heard may have a **stray**: a replica whose move may or may not have ended. If it has, one of the
-//! three that the map names is stale, and nothing says which. The two others are not, so all three must be heard.
-//! With two strays in a partition even that is not enough.
+//! A box that is heard may have forgotten a replica that was moved to it. One of the three that the map names is then stale,
+//! and nothing says which. The two others are not, so all three must be heard, unless one of them is given up.
+//!
+//! A box may also have a [`Stray`]: a replica whose move may or may not have ended. Hearing all three is enough for one that
+//! damage has made. It is not for two in a partition, nor for one that needs no damage, beside which another box may have forgotten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric::Host;
 use futures::future::{join_all, try_join_all};
-use layout::{BoxId, Map, PartitionId};
-use meta::sweep::array_table;
+use layout::{BoxId, LabelError, Map, PartitionId};
 use protocol::{BoxSet, Disk, Kin, Replica};
 
 use super::common::{Error, patiently};
 use crate::canvass::Canvass;
-use crate::deeds;
+use crate::deeds::{self, Stray};
 use crate::search::Searcher;
 use crate::session::Session;
-use crate::setback::Setback;
 
 pub struct Evidence<'a> {
     pub host: &'a (dyn Host + 'static),
@@ -75,28 +75,34 @@ impl Evidence<'_> {
         Ok(())
     }
 
+    /// Makes each partition wait for all three of its replicas, unless one is on a box that is given up and not believed.
+    /// One that has only two needs no mark: each write is on both, or on an heir and the other.
+    pub fn await_all_replicas(&self, map: &mut Map) {
+        let gone = map.members_that(|_, member| self.is_given_up(&member.address)).minus(self.believed);
+        for partition in &mut map.partitions {
+            let left = partition.on(|box_id| !gone.contains(box_id)).without(Replica::Incoming);
+            if left.len() == 3 {
+                partition.membership.await_comparison(left);
+            }
+        }
+        // A box that has not restarted would otherwise go on with active replicas.
+        let doubted = map.members_that(|box_id, _| map.doubts_since_recovery(box_id));
+        doubted.iter().for_each(|box_id| map.forget_boot(box_id));
+    }
+
     /// Marks as [trusted](protocol::Status::Trusted) each replica that may lack answered writes. That is so if its box has
-    /// restarted and no witness vouches for it, or if a lost map may have moved it to a box that is given up.
-    /// An heir may have moved again.
+    /// restarted and no witness vouches for it, or if any box is given up.
     pub fn trust_what_is_unproved(&self, map: &mut Map) {
         let is_unproved = |&(box_id, disk, ref session): &(BoxId, Disk, Session)| {
             (self.believed.contains(box_id) && disk != Disk::Fresh && session.passed().is_none())
                 .then_some(box_id)
         };
         let unproved: BoxSet = self.canvass.members.iter().filter_map(is_unproved).collect();
-        for box_id in map.members_that(|_, _| true).iter() {
-            let may_lack = |(id, replica, _): (PartitionId, Replica, _)| {
-                let partition = map.partition(id);
-                let is_elsewhere = |address: &String| {
-                    partition.on(|it| Some(it) == map.find(address)).without(Replica::Incoming).is_empty()
-                };
-                (id, replica, unproved.contains(box_id) || self.given_up.iter().any(is_elsewhere))
-            };
-            let replicas = Vec::from_iter(map.replicas_on(box_id).map(may_lack));
-            if replicas.iter().any(|it| it.2) {
+        for box_id in
+            map.members_that(|box_id, _| unproved.contains(box_id) || !self.given_up.is_empty()).iter()
+        {
+            for (id, replica, _) in Vec::from_iter(map.replicas_on(box_id)) {
                 map.forget_boot(box_id);
-            }
-            for (id, replica, _) in replicas.into_iter().filter(|it| it.2) {
                 map.partition_mut(id).trust(replica);
             }
         }
@@ -141,53 +147,47 @@ impl Evidence<'_> {
     /// The partitions in which one replica may have been left behind. Call it once the heirs have their positions.
     /// `None` if a session was lost.
     pub async fn find_strays(&self, map: &Map) -> Result<Option<BTreeSet<PartitionId>>, Error> {
-        let asked = || self.sessions().filter(|(_, session)| !self.is_given_up(&session.address));
+        // A box that has never been formatted has no table.
+        let is_asked =
+            |it: &Session| !self.is_given_up(&it.address) && it.found.label != Err(LabelError::Empty);
+        let asked = || self.sessions().filter(|(_, session)| is_asked(session));
         let strays_on = async |box_id, session: &Session| match session.plan(map) {
             Ok(plan) => {
                 let reader = self.searcher.reader(&session.address, session.boot());
-                let link = reader.as_deref().unwrap_or(&session.link);
-                let mut strays = deeds::strays(self.searcher, link, &plan, map, box_id).await?;
-                // A sound label would show the map that has moved a replica there.
-                if !strays.may_have_any && session.found.label.is_err() {
-                    let mut hidden =
-                        deeds::forgotten_in_heap(self.searcher, link, &plan, map, box_id).await?;
-                    hidden.retain(|id| !strays.known.contains(id));
-                    strays.known.extend(hidden);
-                }
-                if let Some(nameplate) = &session.found.nameplate
-                    && nameplate.pool == map.pool()
-                    && nameplate.map > self.canvass.map.version
-                    && nameplate.moved_in > strays.known.len()
-                {
-                    let table = self.searcher.patiently(array_table(link, &plan)).await?;
-                    let owned = table.iter().flatten().filter(|owner| owner.birth != 0).count();
-                    strays.may_have_any |= nameplate.moved_in > strays.known.len() + owned;
-                }
-                Ok::<_, Setback>(strays)
+                deeds::strays(self.searcher, reader.as_deref().unwrap_or(&session.link), &plan, map, box_id)
+                    .await
             }
-            Err(_) => Ok(deeds::Strays::default()),
+            Err(_) => Ok(Vec::new()),
         };
         let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));
         let Ok(all) = all.await else { return Ok(None) };
-        let mut strays: Vec<(PartitionId, &str)> = Vec::new();
+        let (mut strays, mut undecided) = (BTreeMap::<PartitionId, BTreeSet<&str>>::new(), BTreeSet::new());
         for ((box_id, session), found) in asked().zip(all) {
-            let may_have_come = |id: &PartitionId| {
-                let placed = map.partition(*id).on(|it| Some(it) == box_id).without(Replica::Incoming);
-                found.may_have_any && placed.is_empty() && !found.known.contains(id)
-            };
-            let unknown = map.each_partition().map(|it| it.0).filter(may_have_come);
-            strays.extend(unknown.chain(found.known.iter().copied()).map(|id| (id, &*session.address)));
+            for (id, partition) in map.each_partition() {
+                let may_be_here = |stray: &Stray| match *stray {
+                    Stray::OfAny => {
+                        partition.on(|it| Some(it) == box_id).without(Replica::Incoming).is_empty()
+                    }
+                    Stray::Of(of) | Stray::WithoutDeed(of) => of == id,
+                };
+                if found.iter().any(may_be_here) {
+                    strays.entry(id).or_default().insert(&session.address);
+                }
+            }
+            // A sound label would show a map under which that replica has served.
+            if session.found.label.is_err() && found.iter().any(|it| matches!(it, Stray::WithoutDeed(_))) {
+                undecided.insert(&*session.address);
+            }
         }
-        let has_another = |id| strays.iter().filter(|stray| stray.0 == id).count() > 1;
-        let undecided = BTreeSet::from_iter(strays.iter().filter(|it| has_another(it.0)).map(|it| it.1));
+        undecided.extend(strays.values().filter(|boxes| boxes.len() > 1).flatten());
         if !undecided.is_empty() {
             return Err(Error::Refused(format!(
-                "lost maps may have moved several replicas of one partition, and nothing says whether those moves \
-                 were made; start a box that has a later map, or give up the writes that only those replicas have with{}",
+                "lost maps may have moved replicas, and too little says whether those moves were made; \
+                 start a box that has a later map, or give up the writes that only those replicas have with{}",
                 flags(undecided)
             )));
         }
-        Ok(Some(strays.iter().map(|stray| stray.0).collect()))
+        Ok(Some(strays.into_keys().collect()))
     }
 }
 

@@ -10,6 +10,7 @@ const COST: &str = "\
 The new map is made from the newest one that the boxes which answer still have. A later map may have moved replicas to a box \
 that does not answer, so the command refuses until each such box is started, or given up with --lost. That may lose writes, and gets \
 then answer with what was before them.
+Afterwards each key waits for all three of its boxes until they have caught up, unless one of those is given up.
 The boxes that do not answer must be down, and not merely cut off: with a mender of their own they would be a second pool. \
 Later, start them only while the others are up, or on empty disks. A disk that no witness in reach knows to be old is taken to be up to date.";
 
@@ -43,6 +44,10 @@ pub fn recover_map(args: RecoverArgs) -> Result<()> {
         );
         let version = admin::recover_map(host, addresses, &args.lost).await?;
         say!("made a new map from map {version}; a mender can now be elected")?;
+        if !args.lost.is_empty() {
+            say!("warning: writes that reached {} may be lost, and gets then answer with older values", args.lost.join(" or "))?;
+        }
+        say!("keys wait for each of their boxes that is not given up, until all have caught up; if one stays down, see `ppool status`")?;
         say!("run `ppool check` once the pool serves")?;
         Ok(())
     })

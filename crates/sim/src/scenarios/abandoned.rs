@@ -187,7 +187,7 @@ fn a_disk_from_before_a_restore_undoes_no_write_though_the_map_was_recovered_wit
             flip_two_bits(&boxes[1], address + 20);
         }
         restart(pool, &boxes[..2]);
-        recover_without(pool, &[]).await?;
+        recover_without(pool, &boxes[2..3]).await?;
         pool.start(Role::Mender);
         undoes_nothing(pool, &server, &boxes[2], abandoned).await?;
         all_are(pool, &server, "restored").await

@@ -64,6 +64,36 @@ async fn recover_map(pool: &Pool, idle: &[Rc<ModelBox>]) -> Result<(), String> {
     }
 }
 
+/// Ends the wait for the third replica, once a mender runs.
+async fn vouch_for(pool: &Pool, two: &[Rc<ModelBox>]) -> Result<(), String> {
+    for model in two {
+        let trust = async || {
+            let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), &model.address).await;
+            trusted.map(drop).map_err(|error| error.to_string())
+        };
+        pool.eventually(ms(20_000), trust).await?;
+    }
+    Ok(())
+}
+
+/// Two replicas must not answer with anything but what was `written`, and must answer once the operator vouches for them.
+async fn has_value_on_two(
+    pool: &Pool,
+    caller: &Caller,
+    key: Key,
+    two: &[Rc<ModelBox>],
+    written: &Option<bytes::Bytes>,
+) -> Result<(), String> {
+    let found = match value_of(pool, caller, key).await {
+        Err(error) if error == client::Error::Unavailable.to_string() => {
+            vouch_for(pool, two).await?;
+            value_of(pool, caller, key).await?
+        }
+        found => found?,
+    };
+    require(found == *written, "a key is lost, though a box that has it is back")
+}
+
 fn named_in(refusal: &str) -> Vec<String> {
     refusal.split(" --lost ").skip(1).map(String::from).collect()
 }
@@ -265,6 +295,9 @@ fn recovers_one_split_with(may_refuse: bool, harm: Harm, is_late: bool) {
             Harm::ToChild => Some(client::Error::Corrupt.to_string()),
             Harm::ToLevelWord(_) => Some(client::Error::Unavailable.to_string()),
         };
+        if !may_refuse && matches!(harm, Harm::ToLevelWord(_)) {
+            return has_value_on_two(pool, &caller, key, &holders[..2], &written).await;
+        }
         let found = match value_of(pool, &caller, key).await {
             Err(error) if may_refuse && refusal.as_ref() == Some(&error) => return Ok(()),
             found => found?,
@@ -336,8 +369,7 @@ fn recovers_a_map_from_before_two_doublings(level: u8, lack_first_child: &'stati
         start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
         pool.world.sleep(ms(1000)).await;
         holders[1].boot(&pool.world);
-        let found = value_of(pool, &caller, key).await?;
-        require(found == written, "a key is lost, though a box that has its child is back")
+        has_value_on_two(pool, &caller, key, &holders[..2], &written).await
     });
 }
 
@@ -385,6 +417,7 @@ async fn serve_without_third(pool: &Rc<Pool>, caller: &Caller, two: &Boxes) -> R
     start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
     await_map(pool, "no mender is elected", |_| true).await?;
     two.iter().for_each(|model| model.boot(&pool.world));
+    vouch_for(pool, two).await?;
     pool.eventually(ms(20_000), async || done(put(pool, caller, first_key_in(pool, 1)).await)).await
 }
 
@@ -590,6 +623,7 @@ fn a_second_recovery_finds_a_move_that_was_followed_late() {
         heirs[1..].iter().for_each(|model| restart_without_label(pool, model));
         recover_map(pool, &out[..1]).await?;
         start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
+        vouch_for(pool, &heirs[1..]).await?;
         is_served(pool, &caller).await
     });
 }
@@ -666,6 +700,8 @@ enum DeedIs {
 enum Second {
     ComesBack,
     StaysDown,
+    /// It is named with `--lost`, and comes back if the keys wait all the same.
+    IsGivenUp,
 }
 
 /// One replica moves, and takes a write together with a second. That one is down when the map is recovered.
@@ -674,9 +710,9 @@ fn recovers_a_map_from_before_one_move(deed: DeedIs, second: Second) {
 }
 
 fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slots: bool) {
-    let is_marked = matches!(deed, DeedIs::GoneBackToFreed | DeedIs::GoneBackToTwoTimes);
+    let was_free = matches!(deed, DeedIs::GoneBackToFreed | DeedIs::GoneBackToTwoTimes);
     let loses_first_slot =
-        is_marked || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
+        was_free || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
     let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let loses_first_level = matches!(
@@ -750,9 +786,8 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
                     heir.overwrite(pool.plan.slot(site.array, 0), &first.to_bytes());
                 }
             }
-            if is_marked || loses_first_level {
-                let mark = Slot::freed(&pool.plan.geometry, site.array);
-                heir.overwrite(pool.plan.slot(site.array, 0), &mark.to_bytes());
+            if was_free || loses_first_level {
+                heir.overwrite(pool.plan.slot(site.array, 0), &[0; layout::SLOT_BYTES]);
             }
             if loses_written_slot {
                 let (bucket, _) = pool.plan.geometry.locate(pool.workload.name(0).as_ref());
@@ -771,7 +806,10 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
             let other = layout::Array((site.array.0 + 1) % pool.plan.geometry.arrays);
             let unmoved = layout::Owner { partition, birth: 0 };
             heir.damage(pool.plan.array_word(other), layout::array_word(Some(unmoved)));
-            heir.damage(pool.plan.array_word(site.array), 0);
+            heir.damage(
+                pool.plan.array_word(site.array),
+                if was_free { layout::array_word(None) } else { 0 },
+            );
             if is_blank {
                 heir.damage(pool.plan.deed_word(site.array), 0);
             }
@@ -783,6 +821,9 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
             let end = pool.plan.deed_word(layout::Array(pool.plan.geometry.arrays));
             (pool.plan.array_table..end).step_by(8).for_each(|address| heir.damage(address, 0));
         }
+        for array in (0..pool.plan.geometry.arrays).map(layout::Array).filter(|_| loses_first_level) {
+            heir.damage(pool.plan.array_word(array), layout::array_word(None));
+        }
         if has_only_slots || deed == DeedIs::GoneBackWithNameplate {
             layout::Nameplate::PLACE.addresses.into_iter().for_each(|address| heir.damage(address, 0));
         }
@@ -791,13 +832,23 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
         }
         stop(pool, &holders[2]);
         holders[..2].iter().chain(&others).for_each(|model| restart_without_label(pool, model));
-        recover_map(pool, &out).await?;
+        if second == Second::IsGivenUp {
+            out.iter().for_each(|model| model.boot(&pool.world));
+            recover_without(pool, std::slice::from_ref(&holders[2].address)).await?;
+        } else if deed == DeedIs::Unwritten {
+            let refusal =
+                recover_map(pool, &out).await.err().ok_or("a move without a deed is passed over")?;
+            require(named_in(&refusal) == [heir.address.clone()], &refusal)?;
+            recover_without(pool, &named_in(&refusal)).await?;
+        } else {
+            recover_map(pool, &out).await?;
+        }
         start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
-        if deed != DeedIs::Sound {
+        if deed != DeedIs::Sound || second != Second::IsGivenUp {
             pool.world.sleep(ms(2000)).await;
             let found = caller.server.get(&pool.workload.name(0)).await.map(|it| it.map(|it| it.value));
             require(!found.as_ref().is_ok_and(|it| *it != written), "a get answers without the last write")?;
-            require(found.is_err(), "a write is lost, though the box that its replica moved to is up")?;
+            require(found.is_err(), "two replicas serve that nobody has vouched for")?;
             if second == Second::StaysDown {
                 return serves_on_the_operators_word(pool, &caller, &holders[..2]).await;
             }
@@ -810,7 +861,8 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
 
 #[test]
 fn a_recovered_map_finds_a_write_that_only_a_moved_replica_has() {
-    recovers_a_map_from_before_one_move(DeedIs::Sound, Second::StaysDown);
+    recovers_a_map_from_before_one_move(DeedIs::Sound, Second::IsGivenUp);
+    recovers_a_map_from_before_one_move(DeedIs::Sound, Second::ComesBack);
 }
 
 #[test]
@@ -886,9 +938,8 @@ fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithHeap, Second::ComesBack);
 }
 
-/// docs/known-issues.md. Nothing is left that could tell of the move.
+/// Nothing is left that could tell of the move.
 #[test]
-#[should_panic(expected = "a get answers without the last write")]
 fn a_recovered_map_loses_no_write_to_a_box_that_has_forgotten_a_replica_and_its_nameplate() {
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithNameplate, Second::ComesBack);
 }
@@ -899,52 +950,17 @@ fn a_recovered_map_loses_no_write_to_an_array_that_has_gone_back_to_an_earlier_r
     recovers_a_map_from_before_one_move(DeedIs::GoneBackWithWrittenSlot, Second::ComesBack);
 }
 
-/// With and without a value in it, other keys, and deadlines.
-#[test]
-fn a_record_is_told_without_its_head() {
-    let adjust = |recipe: &mut Recipe| {
-        make_roomy(recipe, 3, 4);
-        recipe.geometry.buckets_per_partition = 2;
-    };
-    play_on(adjust, async |pool, caller| {
-        let (plan, model) = (&pool.plan, &pool.network.boxes[0]);
-        let suspects = |from| Vec::from_iter((0..4).map(|id| (layout::PartitionId(id), from)));
-        let mut told = 0;
-        for turn in 0..48 {
-            let (key, value) = (format!("told:{}", turn % 12), "x".repeat(turn));
-            let outcome = match turn % 5 {
-                0 => caller.server.delete(&key).await.map(drop),
-                1 => {
-                    caller.server.put_expiring(&key, value, client::Expiry::After(ms(60_000))).await.map(drop)
-                }
-                _ => caller.server.put(&key, value).await.map(drop),
-            };
-            outcome.map_err(|error| error.to_string())?;
-            let bucket = caller.server.node().map().locate(key.as_bytes()).0;
-            let head = model.word(slot_on(pool, model, bucket));
-            let Some(Head::Record { extent, .. }) = Head::from_word(head, &plan.geometry, bucket) else {
-                continue;
-            };
-            let bytes = &image_of(model)[extent.address as usize..];
-            if let layout::Parsed::Sound(header) = layout::Header::parse(&plan.geometry, bucket, head, bytes)
-                && !header.state.entries.is_empty()
-            {
-                let tell = |address, from| layout::Header::identify(plan, address, bytes, &suspects(from));
-                let generation = header.state.rank.view.generation;
-                require(tell(extent.address, generation) == Some(bucket.partition), "a record is missed")?;
-                require(tell(extent.address + 8, generation).is_none(), "a copy passes for a record")?;
-                let later = protocol::Generation(generation.0 + 1);
-                require(tell(extent.address, later).is_none(), "an earlier record counts")?;
-                told += 1;
-            }
-        }
-        require(told > 0, "no record was looked at")
-    });
-}
-
 #[test]
 fn an_operator_ends_the_wait_for_a_box_that_could_say_whether_a_move_had_ended() {
     recovers_a_map_from_before_one_move(DeedIs::Damaged, Second::StaysDown);
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithNameplate, Second::StaysDown);
+}
+
+#[test]
+fn a_stray_keeps_its_keys_waiting_though_the_third_box_is_given_up() {
+    for deed in [DeedIs::Damaged, DeedIs::Wiped, DeedIs::GoneBack] {
+        recovers_a_map_from_before_one_move(deed, Second::IsGivenUp);
+    }
 }
 
 async fn serves_on_the_operators_word(
@@ -1023,8 +1039,7 @@ fn a_box_that_has_lost_its_position_is_awaited_for_it_may_have_got_another() {
             recover_without(pool, &[]).await?;
         }
         start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
-        let found = value_of(pool, &caller, 0).await?;
-        require(found == written, "a write is lost, though no box was given up")
+        has_value_on_two(pool, &caller, 0, &[twice, heirs[0].clone()], &written).await
     });
 }
 
@@ -1078,11 +1093,7 @@ fn a_map_is_not_recovered_if_several_moves_of_a_partition_have_lost_their_whole_
 fn arrays_that_were_freed_do_not_pass_for_strays() {
     play_on(with_five_idle_boxes, async |pool, caller| {
         let (holders, heirs, out) = move_all_replicas(pool, &caller).await?;
-        holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
-        recover_map(pool, &out).await?;
-        stop(pool, &heirs[0]);
-        start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
-        is_served(pool, &caller).await
+        is_served_by_two_heirs(pool, &caller, (holders, heirs, out)).await
     });
 }
 
@@ -1091,17 +1102,23 @@ fn with_larger_arrays(recipe: &mut Recipe) {
     recipe.geometry.buckets_per_partition = 4;
 }
 
-/// All boxes but `out` lose their labels, and the first of `heirs` stops once the map is recovered.
+/// All boxes but `out` lose their labels, and that of the first replica stops once the map is recovered.
 async fn is_served_by_two_heirs(
     pool: &Rc<Pool>,
     caller: &Caller,
     (holders, heirs, out): (Boxes, Boxes, Boxes),
 ) -> Result<(), String> {
     kill_all(pool, Role::Mender);
+    // A box that was formatted may have been given a replica again.
+    let [first, two @ ..] = &Replica::POSITIONS.map(|it| box_of(pool, Bucket::default(), it));
     holders.iter().chain(&heirs).for_each(|model| restart_without_label(pool, model));
     recover_map(pool, &out).await?;
-    stop(pool, &heirs[0]);
+    stop(pool, first);
     start_dogged_mender(pool, |config| config.wait_for_third = ms(10));
+    await_map(pool, "no mender is elected", |map| map.version.0 > layout::MAPS_LEAP).await?;
+    let has_stray = pool.map().is_none_or(|map| map.members().any(|(_, member)| member.is_superseded));
+    require(!has_stray, "a free array has passed for a stray")?;
+    vouch_for(pool, two).await?;
     is_served(pool, caller).await
 }
 

@@ -371,128 +371,16 @@ fn a_new_box_at_the_address_of_a_dead_one_takes_replicas() {
     });
 }
 
-/// Stops a box that has replicas, and waits until they have been rebuilt. Returns the arrays that they were in.
-async fn rebuild_without(pool: &Pool, model: &ModelBox) -> Result<Vec<Array>, String> {
-    let map = pool.map().ok_or("no map")?;
-    let arrays = map.replicas_on(map.find(&model.address).ok_or("no box")?).map(|it| it.2.array).collect();
+/// Stops a box that has replicas, and waits until they have been rebuilt.
+async fn rebuild_without(pool: &Pool, model: &ModelBox) -> Result<(), String> {
     model.lose_power(&pool.world);
     let is_rebuilt = |map: &Map| !has_replica(map, model) && is_all_active(map);
-    pool.eventually(ms(60_000), async || await_map(pool, "no rebuild", is_rebuilt).await).await?;
-    Ok(arrays)
+    pool.eventually(ms(60_000), async || await_map(pool, "no rebuild", is_rebuilt).await).await
 }
 
-fn is_marked(pool: &Pool, model: &ModelBox, array: Array) -> bool {
-    let slot = model.peek(pool.plan.slot(array, 0), layout::SLOT_BYTES, layout::Slot::from_bytes);
-    slot == layout::Slot::freed(&pool.plan.geometry, array)
-}
-
-fn with_many_small_arrays(recipe: &mut Recipe) {
-    make_roomy(recipe, 5, 128);
-    // Only a card can be made late.
-    super::cards::behind_cards(recipe);
-    recipe.geometry.buckets_per_partition = 1;
-    (recipe.mender.patience, recipe.mender.rebuild_after) = (ms(300), ms(200));
-}
-
-/// Each mark on this box takes 40 ms. Returns their count.
-fn delay_marks(pool: &Rc<Pool>, model: &Rc<ModelBox>) -> Rc<Cell<usize>> {
-    let (owner, slow, busy_until) = (pool.clone(), model.clone(), Cell::new(pool.world.now()));
-    let marks = Rc::new(Cell::new(0));
-    let counted = marks.clone();
-    pool.network.delay(move |access| {
-        let Verb::Flush { address, .. } = access.verb else { return None };
-        let Place::Head { array, .. } = owner.anatomy(access.target).place(address) else { return None };
-        (Rc::ptr_eq(access.target, &slow) && is_marked(&owner, &slow, array)).then(|| {
-            counted.update(|it| it + 1);
-            busy_until.update(|it| it.max(owner.world.now()) + ms(40));
-            busy_until.get()
-        })
-    });
-    marks
-}
-
-/// A box comes back after its replicas have been rebuilt, and takes seconds to mark their arrays. Then another dies.
+/// The mender stands still at one of its verbs once it has freed an array. The next puts a replica there.
 #[test]
-fn marking_freed_arrays_holds_up_no_rebuild() {
-    play_on(with_many_small_arrays, async |pool, _| {
-        let (back, dead) = (&pool.network.boxes[4], &pool.network.boxes[3]);
-        let arrays = rebuild_without(pool, back).await?;
-        let marks = delay_marks(pool, back);
-        back.boot(&pool.world);
-        pool.eventually(ms(5000), async || require(marks.get() > 0, "no array is freed")).await?;
-        rebuild_without(pool, dead).await?;
-        require(marks.get() < arrays.len(), "a rebuild waits for the marks")?;
-        let is_done = |&array: &Array| {
-            is_marked(pool, back, array)
-                || layout::array_owner(back.word(pool.plan.array_word(array))).is_some()
-        };
-        pool.eventually(ms(10_000), async || require(arrays.iter().all(is_done), "an array stays unmarked"))
-            .await
-    });
-}
-
-/// `recover-map` would take it for a replica that a lost map had moved there.
-#[test]
-fn an_array_that_a_mender_has_left_unmarked_is_marked_by_the_next() {
-    let adjust = |recipe: &mut Recipe| {
-        one_partition(recipe);
-        (recipe.boxes, recipe.geometry.arrays, recipe.mender.rebuild_after) = (4, 1, ms(200));
-    };
-    play_on(adjust, async |pool, _| {
-        let map = pool.map().ok_or("no map")?;
-        let back = pool.network.boxes.iter().find(|it| has_replica(&map, it)).ok_or("no replica")?;
-        let arrays = rebuild_without(pool, back).await?;
-        let model = back.clone();
-        back.boot(&pool.world);
-        upon(pool, move |pool, access, _| {
-            let strikes = model.word(pool.plan.array_word(Array(0))) == 0 && is_from(access, Role::Mender);
-            strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60_000))).is_some()
-        })
-        .await?;
-        kill_all(pool, Role::Mender);
-        pool.start(Role::Mender);
-        let is_done = async || require(is_marked(pool, back, arrays[0]), "an array stays unmarked");
-        pool.eventually(ms(5000), is_done).await
-    });
-}
-
-/// A box comes back, and is given replicas between two turns of marks.
-#[test]
-fn an_array_that_is_used_again_between_two_turns_gets_no_mark() {
-    play_on_seeds(2, with_many_small_arrays, async |pool, _| {
-        let back = &pool.network.boxes[4];
-        let arrays = rebuild_without(pool, back).await?;
-        delay_marks(pool, back);
-        let (model, is_reused) = (back.clone(), Rc::new(Cell::new(false)));
-        let noted = is_reused.clone();
-        drop(upon(pool, move |pool, access, place| {
-            let (Verb::Write { bytes, .. }, Place::Head { array, .. }) = (access.verb, place) else {
-                return false;
-            };
-            let is_free = access.target.word(pool.plan.array_word(array)) == 0;
-            if bytes.starts_with(&layout::Slot::freed(&pool.plan.geometry, array).to_bytes()) {
-                if !is_free {
-                    pool.world.fail("a mark has overwritten a replica".into());
-                }
-            } else if is_free
-                && Rc::ptr_eq(access.target, &model)
-                && arrays.contains(&array)
-                && !is_marked(pool, &model, array)
-            {
-                noted.set(true);
-            }
-            false
-        }));
-        back.boot(&pool.world);
-        rebuild_without(pool, &pool.network.boxes[3]).await?;
-        pool.world.sleep(ms(4000)).await;
-        require(is_reused.get(), "no unmarked array is used again")
-    });
-}
-
-/// The mender stands still at one of its verbs between freeing an array and marking it. The next puts a replica there.
-#[test]
-fn a_deposed_mender_marks_no_replica() {
+fn a_deposed_mender_harms_no_replica_in_an_array_that_it_has_freed() {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
         (recipe.boxes, recipe.geometry.arrays, recipe.mender.rebuild_after) = (4, 1, ms(200));
@@ -503,11 +391,11 @@ fn a_deposed_mender_marks_no_replica() {
             let map = pool.map().ok_or("no map")?;
             let holders = Vec::from_iter(pool.network.boxes.iter().filter(|it| has_replica(&map, it)));
             let (back, dead) = (holders[0], holders[1]);
-            let arrays = rebuild_without(pool, back).await?;
+            rebuild_without(pool, back).await?;
             let (model, seen) = (back.clone(), Cell::new(0));
             back.boot(&pool.world);
             upon(pool, move |pool, access, _| {
-                let is_free = model.word(pool.plan.array_word(Array(0))) == 0;
+                let is_free = layout::is_free_array(model.word(pool.plan.array_word(Array(0))));
                 let counts = is_free && is_from(access, Role::Mender) && Rc::ptr_eq(access.target, &model);
                 let strikes = counts && seen.replace(seen.get() + 1) == verbs;
                 strikes.then(|| access.sender.pause_until(pool.world.now() + ms(3000))).is_some()
@@ -516,7 +404,8 @@ fn a_deposed_mender_marks_no_replica() {
             pool.start(Role::Mender);
             rebuild_without(pool, dead).await?;
             for _ in 0..80 {
-                require(!is_marked(pool, back, arrays[0]), "a mark has overwritten a replica")?;
+                let word = back.word(pool.plan.array_word(Array(0)));
+                require(layout::array_owner(word).is_some(), "a replica's array has been freed")?;
                 pool.world.sleep(ms(50)).await;
             }
             dead.boot(&pool.world);

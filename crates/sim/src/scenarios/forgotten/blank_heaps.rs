@@ -1,9 +1,10 @@
-//! The heir's heap and nameplate are lost too, so that only its slots tell of the forgotten move.
+//! The heir's heap and nameplate are lost too, so that only its slots and words tell of the forgotten move. The third box is
+//! given up, so nothing else makes the keys wait.
 
 use super::*;
 
 fn slots_alone_tell(deed: DeedIs) {
-    recovers_a_map_from_before_a_move(deed, Second::ComesBack, true);
+    recovers_a_map_from_before_a_move(deed, Second::IsGivenUp, true);
 }
 
 #[test]

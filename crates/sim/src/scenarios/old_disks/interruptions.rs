@@ -226,7 +226,8 @@ fn a_map_is_recovered_from_afar() {
         for address in layout::Label::place(pool.recipe.region_bytes).addresses {
             flip_two_bits(story.the(OLD), address + 20);
         }
-        mender::admin::recover_map(pool.operator(), &pool.addresses(), &[])
+        let lost = [story.the(THIRD).address.clone()];
+        mender::admin::recover_map(pool.operator(), &pool.addresses(), &lost)
             .await
             .map_err(|it| it.to_string())?;
         story.tell(&[StartMender, Served]).await
