@@ -74,7 +74,8 @@ pub struct Search {
 pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2 };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: Search = Search { writes: 3, ..SMALL };
+pub const LARGE: [Search; 2] =
+    [Search { writes: 3, ..SMALL }, Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL }];
 
 /// A state and a promise.
 type Slot = (StateId, View);
@@ -618,7 +619,7 @@ fn a_medium_that_forgets_its_note_too_costs_no_answer_beside_a_slow_replica() {
 
 #[test]
 fn a_box_that_goes_back_with_its_memory_costs_no_answer() {
-    let search = Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL };
+    let search = Search { lie: Lie::Box { has_ticked: true }, views: 0, ..SMALL };
     assert_eq!(exhaust(search, 2), Verdict::Passed);
     for omission in [Omission::Passes, Omission::LateCheck] {
         assert!(matches!(exhaust(Search { omission, ..search }, 2), Verdict::Broken(_)), "{omission:?}");
