@@ -51,6 +51,18 @@ A delete used to fold its state into the head at once. Such a state has no autho
 
 Location hints went with the word that they shared. They saved a cold get one exchange, and cost each put an atomic.
 
+## What it costs
+
+`ppool bench` in a closed loop with 300,000 keys, on 32 cores, three runs of each commit in turn. The second commit also has other changes, none of them aimed at speed.
+
+| thousands a second | 882a5aae | 9deecd10 |
+|---|---|---|
+| `onsale` through the library | 1,121, 1,083, 1,081 | 1,388, 1,454, 1,498 |
+| `onsale` through one gateway | 205, 221, 245 | 201, 208, 206 |
+| `holds` through the library | 590, 634, 666 | 666, 701, 768 |
+
+We expected no gain. The hints are its likely cause, for a quarter of the rate went when they became CASes. They were not measured by themselves.
+
 ## What the model shows
 
 `crates/model/src/evidence.rs` runs these rules with a slot that goes back, a medium that takes the note back too, and a box that goes back whole. It lands a note's words, and its two copies, one by one in both orders. Without the copy in scratch it loses a write beside a slow replica.

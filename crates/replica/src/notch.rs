@@ -107,22 +107,34 @@ impl Passed {
         self.seen.get()
     }
 
-    /// Whether the box still passes. `link` may be the second connection of the same lease.
+    /// Whether the box still passes. `link` may be the second connection of the same lease. Once half of the seats are
+    /// enough, it waits `for_the_rest`, which may have a note that these have missed.
     ///
     /// The notch travels with the notes, so it may be behind one only because others have raised both since.
     pub async fn check_again(
         &self,
+        host: &(dyn Host + 'static),
         map: &Map,
         (box_id, link): (BoxId, &Link),
         witnesses: &[Witness<'_>],
+        for_the_rest: Duration,
     ) -> Result<(), Failure> {
         let ((series, mut check), seen) = (begin_check(map, box_id, link), self.seen());
         let read_notch = || link.read(Series::NOTCH_ADDRESS, 8, Flush::No);
         let (early, mut notes) = (read_notch(), ask_notes(series, witnesses, Flush::No));
-        while !check.is_enough() {
-            let (witness, word) = notes.next().await.ok_or(Failure::Witnesses)?;
+        let mut until = None;
+        while !check.is_complete() {
+            if check.is_enough() {
+                until.get_or_insert(host.now() + for_the_rest);
+            }
+            let next = match until {
+                Some(until) => host.timeout(until.saturating_sub(host.now()), notes.next()).await.flatten(),
+                None => notes.next().await,
+            };
+            let Some((witness, word)) = next else { break };
             check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
         }
+        check.is_enough().then_some(()).ok_or(Failure::Witnesses)?;
         let passes =
             |word: Result<u64, Broken>| check.confirms(word.ok().and_then(|it| series.notch(it)), seen);
         (passes(early.word().await) || passes(read_notch().word().await)).then_some(()).ok_or(Failure::Box)

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::{Broken, Link, Time};
 use layout::BoxId;
@@ -150,7 +151,10 @@ impl Node {
         let reader = |(witness, link)| (witness, era.lease(witness).map_or(link, |lease| lease.reader()));
         let (target, links) =
             ((lease.box_id, lease.reader()), Vec::from_iter(borrow(&links).into_iter().map(reader)));
-        let outcome = self.context.host.timeout(limit, passed.check_again(&era.map, target, &links)).await?;
+        let is_late = |it: &Witness| era.lease(it.0).is_some_and(|lease| !lease.is_prompt());
+        let rest = if links.iter().any(is_late) { Duration::ZERO } else { self.context.suspect_after() };
+        let host = &*self.context.host;
+        let outcome = host.timeout(limit, passed.check_again(host, &era.map, target, &links, rest)).await?;
         if outcome == Err(Failure::Box) {
             lease.standing.forget_pass();
             lease.ended.raise();

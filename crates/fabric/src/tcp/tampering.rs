@@ -25,7 +25,7 @@ const WELCOME: Welcome = Welcome {
 };
 /// What each end sends in a whole handshake.
 const SERVER_BYTES: usize = 43 + 1 + ADDRESS.len() + 32;
-const BOX_BYTES: usize = 43 + 64;
+const BOX_BYTES: usize = 43 + 72;
 const PIPE_BYTES: usize = 1024;
 /// More than a handshake needs. An end that still waits then would wait until its time limit.
 const POLLS: usize = 16;

@@ -14,7 +14,7 @@ use crate::{IN_MEMORY, Target, config, start};
 
 const HELLO_BYTES: usize = 43;
 const PROOF_BYTES: usize = 32;
-const ANSWER_BYTES: usize = 64;
+const ANSWER_BYTES: usize = 72;
 /// A word of the scratch space, past the lease table.
 const WORD: u64 = SCRATCH + (1 << 20);
 
