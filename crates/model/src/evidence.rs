@@ -74,8 +74,12 @@ pub struct Search {
 pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2 };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: [Search; 2] =
-    [Search { writes: 3, ..SMALL }, Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL }];
+pub const LARGE: [Search; 4] = [
+    Search { writes: 3, ..SMALL },
+    Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL },
+    Search { lie: Lie::SlotBesideWords { from_last: false }, views: 1, ..SMALL },
+    Search { lie: Lie::SlotBesideWords { from_last: true }, views: 1, ..SMALL },
+];
 
 /// A state and a promise.
 type Slot = (StateId, View);

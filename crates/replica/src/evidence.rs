@@ -153,7 +153,7 @@ impl Step {
             let tickets =
                 Vec::from_iter(slow.iter().filter_map(|it| self.sights.borrow()[it].slot_asked.clone()));
             let wait = slow.iter().map(|replica| self.time_until_out(replica)).min().unwrap_or_default();
-            let wait = wait.min(self.context().patience()).max(tick);
+            let wait = wait.min(self.context().patience()).min(self.time_left()).max(tick);
             host.timeout(wait, futures::future::select_all(tickets)).await;
             self.hear_arrived().await;
         }
