@@ -54,6 +54,8 @@ fn play_on_seeds(seeds: u64, threads: usize, script: impl Script) {
         (recipe.client.timeout, recipe.client.timing, recipe.wall_skew_ms) =
             (ms(2000), Default::default(), 0);
         (recipe.client.combine_after_races, recipe.client.calls_max, recipe.lease_slots) = (1, 256, 16);
+        // A drawn meta would revoke the leases of a thread that is held up, and so stop its write.
+        recipe.meta = meta::Config::default();
         run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, threads).await?;
             scene.pool.world.sleep(ms(1000)).await;
