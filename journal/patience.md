@@ -38,9 +38,11 @@ That command gives patience. Its bytes must not all be ASCII, so that a program'
 A larger or slower load gets refusals that name the cure. Its last `ECHO` is still answered, or `redis-cli` would wait 30 s for it.
 A client that has asked for patience is no longer read at 1 MiB a second, for that filled the backlog of any large load of small commands.
 
-## Wrong guess
+## Wrong guesses
 
 That the rule could apply to every unnamed client. One that has closed at once sends nothing again, and `a_short_pipeline_runs_to_its_end…` lost 7 of its 300 writes. A client that has closed is now exempt.
+
+That all refusals could share a turn, to make them cheap. One of them stands for a `WATCH` that was skipped, and its transaction must hear of that. Rereading found it, and no test had.
 
 ## What is left
 
@@ -50,4 +52,5 @@ A client whose one timeout is under about 2.5 s still sends again. So does one w
 
 All show against Valkey too, so the gateway only provokes them less ([redis.md](../docs/redis.md#faults-of-client-libraries)).
 phpredis gives no name, so every unnamed client loses its connection after a refused scan, and sees `CLUSTERDOWN` for a refused read. Both happen only to a command that is alone, since a client may answer either by sending its whole pipeline again.
+With ioredis itself, a restart of the gateway between `WATCH` and `EXEC` gave the seat to the wrong buyer before, and now `EXEC` answers nil.
 A stop keeps any connection whose last `WATCH` has not been ended, whatever its library, for older releases of ioredis give no name. One that never ends its watch delays a stop by 5 s.
