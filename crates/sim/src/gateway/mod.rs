@@ -16,6 +16,7 @@ mod patience;
 mod replies;
 mod slow_scripts;
 mod socket;
+mod times;
 
 use std::cell::{Cell, RefCell};
 use std::io;
