@@ -34,12 +34,13 @@ Gateways keep this in memory, and took an address of which they knew nothing for
 | Keep the table on the boxes | Scratch space is gone after a restart of the pool, and anything durable makes `CLUSTER SLOTS` a write. |
 | Gateways that stay remind one that restarts | One that was paused has missed fetches, and would vouch for an old list. |
 
-Every client of a new cluster now rests on the news, which before only mattered after a join. So four things changed with it.
+Every client of a new cluster now rests on the news, which before only mattered after a join. So five things changed with it.
 
 - News stays on a card until the gateways agree, and for 16 beats if there is room. The first news of an address counts for its open connections however late it comes: 100 machines that start together need four seconds of cards.
 - `CLUSTER NODES` from an unknown address counted as a fetch, which would let a program's question vouch for its library's old list. Not to count it would repeat keys for Lettuce and `redis-cli --cluster` for ever.
   Those ask every gateway, which a client with an old list cannot. So that counts.
 - An address is hashed to 32 bits. With 16, one client in 160 of a fleet of 400 would pass for another.
+- A client that is seeded with `localhost` fetches from another address than it lists from. So loopback counts as the IP address that the gateway advertises.
 - A connection that may have any map must name 270 hash slots to show that it has this one.
 
 **Cost.** A client that fetches the map through a balancer which hides its address, and never from a gateway itself, gets repeated keys on connections that name few keys.

@@ -90,7 +90,7 @@ impl Cluster {
     pub fn map_for_client(&self, peer: &str) -> Arc<SlotMap> {
         let State { map_for_clients, overlap, origins, .. } = &mut *self.state();
         overlap.note_client();
-        origins.tell(origin_of(peer), map_for_clients);
+        origins.tell(origin_of(peer, map_for_clients.own()), map_for_clients);
         map_for_clients.clone()
     }
 
@@ -99,7 +99,7 @@ impl Cluster {
         let State { map, map_for_clients, overlap, origins, .. } = &mut *self.state();
         overlap.note_client();
         if Arc::ptr_eq(map, map_for_clients) {
-            origins.show_in_passing(origin_of(peer), map);
+            origins.show_in_passing(origin_of(peer, map.own()), map);
         }
         map_for_clients.clone()
     }
@@ -108,7 +108,7 @@ impl Cluster {
     pub fn map_known_at(&self, peer: &str) -> KnownMap {
         let State { map, origins, .. } = &mut *self.state();
         let mut known = KnownMap::new(map);
-        known.suspicion = origins.suspect(origin_of(peer), map);
+        known.suspicion = origins.suspect(origin_of(peer, map.own()), map);
         known
     }
 

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
@@ -22,9 +23,13 @@ const NEWS_MAX: usize = 16;
 /// To forget one only makes keys repeat for it.
 const ORIGINS_MAX: usize = 1 << 16;
 
-/// `peer` is an address and a port.
-pub fn origin_of(peer: &str) -> Origin {
-    FixedState::default().hash_one(peer.rsplit_once(':').map_or(peer, |(host, _)| host)) as Origin
+/// `peer` is an address and a port. A client on this gateway's machine may fetch the map over loopback. It then reaches the
+/// gateways from the address on the `own` card, so the two are one origin.
+pub fn origin_of(peer: &str, own: &Card) -> Origin {
+    let ip = peer.parse::<SocketAddr>().ok().map(|peer| peer.ip().to_canonical());
+    let own_ip = || own.host.parse().ok().filter(|own: &IpAddr| !own.is_loopback());
+    let ip = ip.filter(IpAddr::is_loopback).and_then(|_| own_ip()).or(ip);
+    FixedState::default().hash_one(ip) as Origin
 }
 
 /// Counted from the gateway's start.
@@ -200,6 +205,16 @@ mod tests {
         origins.show(&mut card, &map);
         assert_eq!(card.told.len(), NEWS_MAX);
         assert!(Roster::fits(&card));
+    }
+
+    #[test]
+    fn a_machine_is_one_origin_however_it_reaches_a_gateway() {
+        let origin = |peer, host: &str| origin_of(peer, &Card { host: host.into(), ..Card::default() });
+        let machine = origin("10.0.0.1:5", "10.0.0.2");
+        assert_eq!(origin("[::ffff:10.0.0.1]:6", "10.0.0.2"), machine);
+        assert_eq!([origin("127.0.0.1:7", "10.0.0.1"), origin("[::1]:8", "10.0.0.1")], [machine; 2]);
+        assert_ne!(origin("127.0.0.1:7", "10.0.0.2"), machine);
+        assert_eq!(origin("127.0.0.1:7", "127.0.0.2"), origin("127.0.0.1:8", "127.0.0.3"));
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Cluster {
 
     fn connect(&self, index: usize) -> Option<Client> {
         let id = self.pool.operator().random();
-        let (gateways, peer) = (self.gateways.borrow(), format!("machine{}:1", self.machine.get()));
+        let (gateways, peer) = (self.gateways.borrow(), format!("10.0.0.{}:1", self.machine.get()));
         Some(Client::connect_from(peer, &self.pool.world, &gateways[index].as_ref()?.service, id, 10_000))
     }
 
