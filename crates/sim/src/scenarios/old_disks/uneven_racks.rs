@@ -19,41 +19,43 @@ fn partition_on(map: &Map, boxes: [usize; 2]) -> Result<PartitionId, String> {
 /// The old disk lacks a write whose other copy is on a dead box, and no note in reach shows that. It catches up in the
 /// partitions that do not need that box. Nobody reads, so it is the audit that judges.
 fn catch_up_in_some_partitions(changes_menders: bool) {
-    play_on_seeds(
-        3,
-        |recipe| uneven(recipe, 4),
-        async move |pool, caller| {
-            let (world, map) = (&pool.world, pool.map().ok_or("there is no map")?);
-            let [forgetful, old, lagging, third] = [0, 1, 2, 3].map(|index| &pool.network.boxes[index]);
-            let name = name_in(&map, partition_on(&map, [1, 3])?);
-            pool.network.cut(None, Some(lagging.process()), world.now() + ms(3000));
-            pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
-            world.sleep(ms(2000)).await;
-            let image = image_of(old);
-            caller.server.put(name, "new").await.map_err(|it| it.to_string())?;
-            kill_all(pool, Role::Server);
-            roll_back(pool, old, image);
-            flip_two_bits(forgetful, map.series(id(1)).ok_or("it is no member")?.note_address());
-            old.boot(world);
-            // The mender still talks to the third box, before it can ask for the old disk's notes.
-            old.process().pause_until(world.now() + ms(350));
-            world.sleep(ms(300)).await;
-            third.lose_power(world);
-            let has_begun = |map: Map| map.is_serving(id(1), old.greeting().boot);
-            let end = world.now() + ms(8000);
-            while world.now() < end && !pool.map().is_some_and(has_begun) {
-                world.sleep(ms(1)).await;
-            }
-            if changes_menders {
-                kill_all(pool, Role::Mender);
-                pool.start(Role::Mender);
-            }
-            world.sleep(ms(8000)).await;
-            third.boot(world);
-            world.sleep(ms(3000)).await;
-            all_active(pool).await
-        },
-    );
+    let adjust = |recipe: &mut Recipe| {
+        uneven(recipe, 4);
+        (recipe.mix.keys, recipe.mix.keys_per_tag) = (64, 1);
+    };
+    play_on_seeds(3, adjust, async move |pool, caller| {
+        let (world, map) = (&pool.world, pool.map().ok_or("there is no map")?);
+        let [forgetful, old, lagging, third] = [0, 1, 2, 3].map(|index| &pool.network.boxes[index]);
+        let partition = partition_on(&map, [1, 3])?;
+        let is_there = |&key: &Key| map.locate(&pool.workload.name(key)).0.partition == partition;
+        let key = (0..64).find(is_there).ok_or("no key is in that partition")?;
+        pool.network.cut(None, Some(lagging.process()), world.now() + ms(3000));
+        pool.network.reset(ms(0), |_, to| Rc::ptr_eq(to, &lagging.process()));
+        world.sleep(ms(2000)).await;
+        let image = image_of(old);
+        done(put(pool, &caller, key).await)?;
+        kill_all(pool, Role::Server);
+        roll_back(pool, old, image);
+        flip_two_bits(forgetful, map.series(id(1)).ok_or("it is no member")?.note_address());
+        old.boot(world);
+        // The mender still talks to the third box, before it can ask for the old disk's notes.
+        old.process().pause_until(world.now() + ms(350));
+        world.sleep(ms(300)).await;
+        third.lose_power(world);
+        let has_begun = |map: Map| map.is_serving(id(1), old.greeting().boot);
+        let end = world.now() + ms(8000);
+        while world.now() < end && !pool.map().is_some_and(has_begun) {
+            world.sleep(ms(1)).await;
+        }
+        if changes_menders {
+            kill_all(pool, Role::Mender);
+            pool.start(Role::Mender);
+        }
+        world.sleep(ms(8000)).await;
+        third.boot(world);
+        world.sleep(ms(3000)).await;
+        all_active(pool).await
+    });
 }
 
 #[test]
