@@ -12,3 +12,10 @@ Each stage of a look at the boxes had a timeout of its own: reading the label, r
 Now one watch hangs up on a box that has been silent for 2 s, which ends all that waits for it, and the command does not call that box again ([`dialler.rs`](../crates/mender/src/admin/dialler.rs)).
 
 **Not taken:** to shorten the timeouts, which would give up on distant boxes, or to allow the siege more time.
+
+## Two more of the operator's kind
+
+Seeds 770 and 8040 failed at `9deecd10`, again because a lost bucket was never salvaged.
+
+- In 770 a rebuild needed slots on a box that could not be widened, for it had a lost bucket of another partition. The operator waited for every partition to have three replicas. It now salvages what `check` can judge meanwhile.
+- In 8040 an old disk was kept out beside two lost buckets. The operator's only `check` found their damage and called neither lost. A second one, a second later, did. It now checks again while damage is reported and the pool does not heal.
