@@ -324,35 +324,40 @@ pub fn check(args: CheckArgs) -> Result<ExitCode> {
 }
 
 fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()> {
-    let CheckReport { keys, damaged, disagreements, lagging, unreachable_boxes, .. } = report;
-    let (live, leaked) = (HumanBytes(report.live_bytes), HumanBytes(report.leaked_bytes));
     for problem in &report.problems {
         writeln!(output, "{problem}")?;
     }
     for lost in &report.lost_buckets {
         writeln!(output, "LOST {lost}")?;
     }
-    if report.transaction_entries > 0 {
-        let count = report.transaction_entries;
+    let at_least = if report.has_read_all() { "" } else { "at least " };
+    if let Some(count @ 1..) = report.transaction_entries {
         writeln!(
             output,
-            "{count} entries belong to transactions that are running, or that a mender will tidy up"
+            "{at_least}{count} entries belong to transactions that are running, or that a mender will tidy up"
         )?;
     }
-    if report.nodes > 0 {
-        let (nodes, spare) = (report.nodes, report.nodes.saturating_sub(report.live_nodes));
+    if let (Some(nodes @ 1..), Some(live_nodes)) = (report.nodes, report.live_nodes) {
+        let spare = nodes.saturating_sub(live_nodes);
         writeln!(
             output,
             "large collections have {nodes} nodes, of which {spare} are being written or wait to be freed"
         )?;
     }
-    if report.lost > 0 {
-        writeln!(output, "{} buckets are beyond repair; see `ppool salvage --help`", report.lost)?;
+    if let Some(count @ 1..) = report.lost {
+        writeln!(output, "{at_least}{count} buckets are beyond repair; see `ppool salvage --help`")?;
     }
+    let keys = report.keys.map_or("?".into(), |count| count.to_string());
+    let [live, leaked] = [report.live_bytes, report.leaked_bytes]
+        .map(|it| it.map_or("?".into(), |it| HumanBytes(it).to_string()));
+    let [damaged, refused, disagreements, lagging] =
+        [report.damaged, report.refused, report.disagreements, report.lagging]
+            .map(|it| it.map_or("?".into(), |count| format!("{at_least}{count}")));
     writeln!(
         output,
         "{}: {keys} keys in {live}; {damaged} damaged, {disagreements} disagreements, {lagging} lagging, \
-         {leaked} leaked, {unreachable_boxes} boxes unreachable",
-        if report.is_sound() { "sound" } else { "NOT SOUND" }
+         {leaked} leaked, {} boxes unreachable, {refused} refused",
+        if report.is_sound() { "sound" } else { "NOT SOUND" },
+        report.unreachable_boxes
     )
 }

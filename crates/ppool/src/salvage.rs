@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if args.all {
             let report = admin::check(host.clone(), addresses).await?;
             buckets = report.lost_buckets.iter().map(admin::LostBucket::bucket).collect();
-            unlisted = report.lost - buckets.len() as u64;
+            unlisted = report.lost.unwrap_or(0) - buckets.len() as u64;
             is_all_judged = admin::status(host.clone(), addresses).await?.is_whole && report.has_read_all();
         }
         let mut unsaid = None;

@@ -172,6 +172,14 @@ impl Heard {
         sound.next()
     }
 
+    /// The replicas whose notes, read before the slots, show a loss that three active replicas deny. That is damage which
+    /// no step meets while it hears all three, and which would cost the bucket as soon as one of them is lost.
+    pub fn false_notes(&self, notes: &Notes) -> ReplicaSet {
+        let witnesses = self.group.positions_in(self.sound()) & self.group.active();
+        let top = self.top().filter(|_| witnesses.len() == 3);
+        notes.on(|note| top.is_some_and(|top| shows_loss(note, top)))
+    }
+
     /// The note that the incoming replica must [inherit](Note::inheriting) before it takes over, because one of the two
     /// that stay may lack its state.
     pub fn heirs_note(&self, notes: &Notes) -> Option<Note> {

@@ -8,9 +8,11 @@
 //! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
 //! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
 //! | learn what became of a write | [`resolve()`], or [`inquest()`] if it is another's | [`Fate`] |
-//! | mend | [`raise`], [`tend`], [`fold()`], [`overwrite`] | |
+//! | inspect, and change nothing | [`is_refused`], [`has_odd_note`], [`false_notes`] | |
+//! | mend | [`raise`], [`tend`], [`fold()`], [`mend_notes`], [`overwrite`] | |
 
 mod base;
+mod inspect;
 mod known;
 mod mend;
 mod propose;
@@ -21,8 +23,9 @@ pub use protocol::Fate;
 use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
+pub use self::inspect::{false_notes, has_odd_note, is_refused};
 pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, known_committed};
-pub use self::mend::{overwrite, raise, resume_overwrite, tend};
+pub use self::mend::{mend_notes, overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
 pub use self::resolve::inquest::inquest;

@@ -368,6 +368,16 @@ impl Step {
         if waits { Err(Fault::Revoked) } else { Ok(()) }
     }
 
+    /// The same for a box that had revoked its lease before the step began, and is about to give another.
+    pub fn require_coming_leases(&self) -> Result<(), Fault> {
+        let is_coming = |(_, site): (_, layout::Site)| self.node.expects_lease(self.era(), site.box_id);
+        if self.awaits_leases && self.partition().replicas().any(is_coming) {
+            Err(Fault::Revoked)
+        } else {
+            Ok(())
+        }
+    }
+
     /// The replicas that there is still a route to.
     #[inline]
     pub fn reachable(&self) -> ReplicaSet {

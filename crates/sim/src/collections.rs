@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use client::{Error, Expiry, Server, Start, Update};
 use futures::future::join_all;
-use mender::admin::{self, CheckReport};
+use mender::admin::CheckReport;
 use tree::{Pair, Root, Source};
 
 use crate::audit::Ledger;
-use crate::endings::{RECOVERY_LIMIT, any_caller, is_healthy, start_patient_meta};
+use crate::endings::{RECOVERY_LIMIT, any_caller, check, is_healthy, start_patient_meta};
 use crate::faults::Saboteur;
 use crate::kinds::Fault;
 use crate::machine::{Dice, Weather, World};
@@ -307,10 +307,6 @@ pub async fn insist<T>(pool: &Pool, call: impl AsyncFn(&Server) -> Result<T, Err
     pool.eventually(RECOVERY_LIMIT, attempt).await
 }
 
-pub async fn check(pool: &Pool) -> Result<CheckReport, String> {
-    admin::check(pool.operator(), &pool.addresses()).await.map_err(|error| format!("no check: {error}"))
-}
-
 /// Waits until `check` finds every collection sound, and no node that none of them needs.
 pub async fn has_only_live_nodes(pool: &Pool) -> Result<CheckReport, String> {
     let attempt = async || match check(pool).await? {
@@ -322,8 +318,8 @@ pub async fn has_only_live_nodes(pool: &Pool) -> Result<CheckReport, String> {
 
 pub async fn has_no_nodes(pool: &Pool) -> Result<(), String> {
     let attempt = async || match check(pool).await?.nodes {
-        0 => Ok(()),
-        nodes => Err(format!("{nodes} nodes are never freed")),
+        Some(0) => Ok(()),
+        nodes => Err(format!("{nodes:?} nodes are never freed")),
     };
     pool.eventually(RECOVERY_LIMIT, attempt).await
 }

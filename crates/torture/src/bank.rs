@@ -16,7 +16,9 @@ use crate::verdict::Verdict;
 const TELLERS: &str = "--load bank --servers 4 --depth 2 --pause-us 2000 --timeout-ms 10000";
 
 fn entries_left(run: &Run) -> Result<u64> {
-    run.pool.check()?["transaction_entries"].as_u64().context("`ppool check` does not count transactions")
+    until("`ppool check` counts what transactions have left", || {
+        Ok(run.pool.check()?["transaction_entries"].as_u64())
+    })
 }
 
 pub fn bank(run: &mut Run, settings: &Settings) -> Result<()> {

@@ -312,11 +312,11 @@ impl Chaos<'_> {
         let menders = self.run.pool.names("mender");
         menders.iter().try_for_each(|name| self.run.pool.signal(name, Signal::STOP))?;
         self.flipped += self.run.pool.flip_bytes(name, BYTES_FLIPPED, self.run.random.random())?;
-        self.damaged += self.run.pool.damaged()?;
+        self.damaged += self.run.pool.damaged()?.unwrap_or(0);
         self.run.probe()?;
         menders.iter().try_for_each(|name| self.run.pool.revive(name))?;
         self.run.window(&self.label, from_ns, Rule::Serve)?;
-        until("the damage has been repaired", || Ok((self.run.pool.damaged()? == 0).then_some(())))?;
+        until("the damage has been repaired", || Ok((self.run.pool.damaged()? == Some(0)).then_some(())))?;
         self.recover()?;
         self.run.window(&self.label, from_ns, Rule::ThirdOut)?;
         self.await_workers()

@@ -74,7 +74,7 @@ fn strike(run: &mut Run, blow: Blow, name: &str) -> Result<()> {
         }
         Blow::Flip => {
             pool.flip_bytes(name, 1000, run.random.random())?;
-            until("the damage has been repaired", || Ok((pool.damaged()? == 0).then_some(())))
+            until("the damage has been repaired", || Ok((pool.damaged()? == Some(0)).then_some(())))
         }
     }
 }

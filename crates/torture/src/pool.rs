@@ -359,8 +359,9 @@ impl Pool {
         self.status_when("`ppool status` answers", |_| true)
     }
 
-    pub fn damaged(&self) -> Result<u64> {
-        self.check()?["damaged"].as_u64().context("`ppool check` has no count of damage")
+    /// `None` if `ppool check` has found none, but could not read everything.
+    pub fn damaged(&self) -> Result<Option<u64>> {
+        Ok(self.check()?.get("damaged").context("`ppool check` has no count of damage")?.as_u64())
     }
 
     pub fn check(&self) -> Result<serde_json::Value> {

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use crate::Settings;
 use crate::load::{COLD_KEYS, Family, HOLD_MS_MAX, LARGE_BYTES, Names};
-use crate::pool::Status;
+use crate::pool::{Status, until};
 use crate::proxy::{Cut, Direction};
 use crate::record::{Rule, Tally, now_ns};
 use crate::run::Run;
@@ -54,7 +54,7 @@ pub fn sleepers(run: &mut Run, _: &Settings) -> Result<()> {
 
     run.say("their verbs arrive, and they wake");
     run.pool.network.heal();
-    let damaged = run.pool.damaged()?;
+    let damaged = until("`ppool check` has read every bucket", || run.pool.damaged())?;
     run.signal(&[reader, writer], Signal::CONT)?;
     [reader, writer].iter().try_for_each(|&id| run.wait_for_calls(id, 1000))?;
     run.stop(&[reader, writer])?;

@@ -13,7 +13,7 @@ use protocol::Rank;
 use replica::{Fault, Lease, Node, Retry, Step, Timing};
 use serde::Serialize;
 
-use super::check::is_lost;
+use super::check_buckets::is_lost;
 use super::common::PATIENCE;
 use crate::scrub::{Depth, SLOTS_PER_READ, positions, read_run};
 

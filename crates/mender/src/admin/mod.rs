@@ -1,8 +1,9 @@
 //! What an operator does. All of it works through the boxes alone: no node has a port for commands.
 
 mod catalog;
-mod census;
 mod check;
+mod check_buckets;
+mod check_report;
 mod clocks;
 mod collections;
 mod common;
@@ -25,7 +26,8 @@ mod status;
 
 pub use catalog::catalog_failure;
 pub(crate) use catalog::report_failures;
-pub use check::{CheckReport, check};
+pub use check::check;
+pub use check_report::CheckReport;
 pub(crate) use common::visit;
 pub use common::{Error, greeting_if_empty, require_empty};
 pub(crate) use compare::compare_on;

@@ -3,6 +3,8 @@
 use layout::{State, Tier};
 use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
 
+use super::false_notes;
+use crate::secured::holders_if_scarce;
 use crate::step::{Fault, Step};
 use crate::{commit_note, note_word, recover, secure, twin, write};
 
@@ -61,6 +63,23 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
         raised?;
     }
     Ok(())
+}
+
+/// Erases the [`false_notes`], and returns whether there were any. The step must not have heard anything yet.
+///
+/// A note may also be the last trace of a state that its primary has forgotten, and that is still on its way to a follower.
+/// So all three replicas first take a write, after which no earlier state can be committed.
+pub async fn mend_notes(step: &Step) -> Result<bool, Fault> {
+    if false_notes(step).await?.is_empty() {
+        return Ok(false);
+    }
+    write::shun_primary_if_behind(step).await;
+    let plan = write::Plan::new(step, step.heard().write(step.usable(), View::default())?);
+    let state = write::advance(step, plan, Tier::Settle, |_| ()).await?;
+    if step.judge(|heard| holders_if_scarce(heard, state.rank)).is_some() {
+        return Err(Fault::Silent);
+    }
+    note_word::erase(step, step.heard().false_notes(&commit_note::seen(step))).await.map(|()| true)
 }
 
 /// For a salvage: puts `state` on every replica in `heard`, all of which are quarantined. It gets `seq`, in a rank that

@@ -7,12 +7,12 @@ use std::time::Duration;
 use fabric::wire::lease_address;
 use futures::future::select;
 use layout::{
-    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion, Nameplate,
-    SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Series, Term,
+    Bucket, Epoch, Extent, Geometry, Head, Header, Hole, MENDER_SLOT, META_SLOT, MapVersion, NOTE_BYTES,
+    Nameplate, SERVER_SLOTS_START, SLOT_BYTES, Scratch, Segment, Series, Term,
 };
 use protocol::{Generation, Membership, Rank, View};
 
-use super::{Anatomy, span};
+use super::{Anatomy, Place, span};
 use crate::machine::{Dice, World};
 
 /// The widths of a rank's generation, view and seq, at whose ends something changes.
@@ -72,6 +72,7 @@ pub enum Organ {
     Nameplate,
     /// The box's own, or a note of another's.
     Notch,
+    CommitNote,
 }
 
 impl Organ {
@@ -206,6 +207,23 @@ impl Anatomy<'_> {
         slots.for_each(|slot| self.model.store(lease_address(slot), &[0; 8]));
     }
 
+    /// The bytes of the commit note that goes with the slot at this address.
+    pub fn note(self, slot: u64) -> Option<Range<u64>> {
+        let Place::Head { array, index } = self.place(slot) else { return None };
+        let start = self.plan.note(array, index);
+        Some(start..start + NOTE_BYTES as u64)
+    }
+
+    /// The rare noise that passes for a commit note, which names a state `writes` ahead of the slot's.
+    #[cfg(test)]
+    pub fn forge_note(self, bucket: Bucket, slot: u64, writes: u64) -> Option<()> {
+        let held = self.header(bucket, self.model.word(slot))?.state.rank;
+        let note = protocol::Note { secured_seq: held.seq + writes, ..Default::default() };
+        let words = layout::CommitNote::of(&self.plan.geometry, bucket, note, held);
+        self.model.overwrite(self.note(slot)?.start, &words.to_bytes());
+        Some(())
+    }
+
     /// Some bytes of this kind, if there are any. `slot` is the slot of `bucket` on this box.
     pub fn find_organ(self, organ: Organ, slot: Option<(Bucket, u64)>, dice: &Dice) -> Option<Range<u64>> {
         let plan = self.plan;
@@ -226,6 +244,7 @@ impl Anatomy<'_> {
                 reach()?.first().map(|record| record.start..record.end.min(record.start + 56))?
             }
             Organ::Record => dice.pick(&reach().filter(|spans| !spans.is_empty())?),
+            Organ::CommitNote => self.note(slot?.1)?,
             Organ::SegmentWord if !held.is_empty() && !dice.one_in(4) => dice.pick(&held),
             Organ::SegmentWord => plan.segment_table..plan.holes(0),
             Organ::Holes => plan.holes(0)..plan.holes(plan.segments),

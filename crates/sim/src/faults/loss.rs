@@ -60,9 +60,10 @@ impl Saboteur {
         self.pool.network.boxes.iter().filter_map(notch).collect()
     }
 
-    /// Nothing tells when damage has all been found, so a box counts as damaged until the run ends.
+    /// In a storm nothing tells when damage has all been found, so a box counts as damaged until `check` has cleared it.
     fn damaged_besides(&self, model: &ModelBox) -> impl Iterator<Item = &Rc<ModelBox>> {
-        self.pool.network.boxes.iter().filter(move |it| it.was_ever_damaged() && it.address != model.address)
+        let boxes = self.pool.network.boxes.iter().filter(|_| !self.is_cleared.get());
+        boxes.filter(move |it| it.was_ever_damaged() && it.address != model.address)
     }
 
     /// Whether a box has been given another disk, and that has not been made good.
@@ -158,7 +159,7 @@ impl Saboteur {
             _ if dice.one_in(3) => {
                 dice.pick(&[SegmentWord, SegmentWord, SegmentWord, Holes, ArrayWord, Label, Nameplate, Notch])
             }
-            _ => dice.pick(&[Head, Head, Summary, Header, Record, Record]),
+            _ => dice.pick(&[Head, Head, Summary, Header, Record, Record, CommitNote]),
         };
         let anywhere = recipe.harms_several_boxes && fault != Fault::Damage;
         let model = if anywhere { model.clone() } else { self.victim_or(model) };
@@ -169,7 +170,7 @@ impl Saboteur {
     }
 
     /// Damages one word of `organ` on `aimed_at`, or on the box that has lost something already.
-    fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
+    pub(super) fn damage(&self, aimed_at: &Rc<ModelBox>, organ: Organ, anywhere: bool) {
         let pool = &self.pool;
         let model = &self.loser().filter(|_| !anywhere).unwrap_or(aimed_at.clone());
         if pool.network.is_witness_only(model) {

@@ -28,7 +28,7 @@ fn check_counts_each_key_once_at_every_step_of_a_split() {
             kill_all(pool, Role::Mender);
             let report = mender::admin::check(pool.operator(), &pool.addresses()).await;
             let keys = report.map_err(|error| error.to_string())?.keys;
-            require(keys == COUNT, &format!("after {swaps} swaps it counts {keys} keys"))
+            require(keys == Some(COUNT), &format!("after {swaps} swaps it counts {keys:?} keys"))
         });
     }
 }
@@ -56,18 +56,14 @@ fn check_counts_the_keys_that_move_between_its_two_reads() {
         })
         .await?;
         [Role::Mender, Role::Meta].into_iter().for_each(|role| kill_all(pool, role));
-        let checker = crate::machine::Process::new("operator", crate::machine::Clock::TRUE);
-        let (report, reported) = futures::channel::oneshot::channel();
-        let (host, addresses, paused) = (pool.network.host(&checker), pool.addresses(), checker.clone());
-        let check = async move { drop(report.send(mender::admin::check(host, &addresses).await)) };
-        pool.world.spawn(&checker, Box::pin(check));
+        let (paused, report) = super::checks::begin_check(pool);
         upon(pool, move |pool, access, place| {
             let reads_slots = Rc::ptr_eq(access.sender, &paused) && matches!(place, Place::Head { .. });
             reads_slots.then(|| paused.pause_until(pool.world.now() + ms(3000))).is_some()
         })
         .await?;
         start_mender();
-        let keys = reported.await.expect("the check ends").map_err(|error| error.to_string())?.keys;
-        require(keys == COUNT, &format!("it counts {keys} keys"))
+        let keys = report.await?.keys;
+        require(keys == Some(COUNT), &format!("it counts {keys:?} keys"))
     });
 }

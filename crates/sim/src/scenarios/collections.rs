@@ -12,9 +12,10 @@ use super::salvage::salvage;
 use super::transactions::another_server;
 use super::*;
 use crate::collections::{
-    Log, check, draw_pool, grow, has_no_nodes, has_only_live_nodes, insist, make_room, outgrow_index,
-    read_in, rename_in, under_faults,
+    Log, draw_pool, grow, has_no_nodes, has_only_live_nodes, insist, make_room, outgrow_index, read_in,
+    rename_in, under_faults,
 };
+use crate::endings::check;
 use crate::forks::copy;
 
 const KEY: &str = "room";
@@ -99,7 +100,10 @@ fn a_large_collection_is_one_key_whose_server_frees_the_nodes_that_it_replaces()
         require(hidden_keys(&server).await?.is_empty(), "a small collection has nodes")?;
         fill(&server, KEY).await?;
         let report = has_only_live_nodes(pool).await?;
-        require(report.keys == 1 && report.nodes > 20, &format!("the collection is not large: {report:?}"))?;
+        require(
+            report.keys == Some(1) && report.nodes > Some(20),
+            &format!("the collection is not large: {report:?}"),
+        )?;
         let (mut listed, mut cursor) = (Vec::new(), None);
         while cursor != Some(0) {
             let (next, keys) = said(server.scan(cursor.unwrap_or(0), 100).await)?;
@@ -144,7 +148,7 @@ fn writers_that_die_amid_their_jobs_lose_nothing_and_leak_nothing() {
             in_doomed_server(pool, life, write).await?;
             pool.world.sleep(pool.world.dice.up_to(ms(300))).await;
         }
-        require(has_only_live_nodes(pool).await?.nodes > 10, "no job has ended")?;
+        require(has_only_live_nodes(pool).await?.nodes > Some(10), "no job has ended")?;
         require(read_cold(pool, KEY).await? >= acknowledged.get(), "an acknowledged write is lost")
     });
 }
@@ -280,7 +284,7 @@ fn a_lost_node_is_an_error_and_its_collection_can_still_be_deleted() {
         )?;
         let report = check(pool).await?;
         require(
-            report.damaged == 1 && report.problems[0].contains(KEY),
+            report.damaged == Some(1) && report.problems[0].contains(KEY),
             "the check does not name the collection",
         )?;
         said(reader.server.delete(KEY).await)?;
@@ -322,7 +326,7 @@ fn a_pruner_never_loses_track_of_a_collection_that_keeps_moving() {
         let keys = ["{tag}a", "{tag}b", "{tag}c"];
         said(grow(&server, keys[0], 10).await)?;
         pool.world.sleep(ms(100)).await;
-        require(has_only_live_nodes(pool).await?.nodes > 1, "the collection has no nodes")?;
+        require(has_only_live_nodes(pool).await?.nodes > Some(1), "the collection has no nodes")?;
         let mender = pool.with_role(Role::Mender).remove(0);
         for turn in 0..300 {
             // It may have read the tether, and wakes when the collection has passed all its leads.
@@ -468,7 +472,7 @@ fn a_slow_build_keeps_its_nodes_and_a_dead_one_loses_them() {
         pool.world.sleep(ms(2000)).await;
         said(slow.finish().await)?;
         pool.world.sleep(ms(15_000)).await;
-        require(has_only_live_nodes(pool).await?.keys == 1, "the wrong keys are there")?;
+        require(has_only_live_nodes(pool).await?.keys == Some(1), "the wrong keys are there")?;
         require(dead.finish().await == Err(Error::Unavailable), "a build has ended without its nodes")?;
         require(said(read_all(&server, KEY).await)?.1.len() == 1000, "the build lacks keys")
     });
