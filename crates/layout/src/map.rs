@@ -368,6 +368,15 @@ impl Map {
         self.partition(child.partition).growth.is_splitting().then(|| self.last_parent(child))?
     }
 
+    /// The child of a bucket, while that may be unborn.
+    #[inline]
+    pub fn child(&self, parent: Bucket) -> Option<Bucket> {
+        let growth = self.partition(parent.partition).growth;
+        let children = growth.is_splitting().then(|| self.geometry.added_at(growth.level()))?;
+        Some(Bucket { index: children.start + parent.index, ..parent })
+            .filter(|it| children.contains(&it.index))
+    }
+
     /// The parent of a bucket that the last doubling has added.
     #[inline]
     pub fn last_parent(&self, child: Bucket) -> Option<Bucket> {

@@ -140,19 +140,6 @@ impl<'a> Brood<'a> {
         stream::iter(runs).map(finish_run).buffer_unordered(LANES).try_collect().await
     }
 
-    /// Frees the room that the parents take for keys that have moved.
-    pub async fn shed(&self) -> Result<(), Error> {
-        let shed = async |index| {
-            let deadline = self.node.context.host.now() + self.config.timeout;
-            match Retry::shed(self.node, Bucket { partition: self.partition, index }, deadline).await {
-                // One lost bucket must not keep the room of all that follow it.
-                Err(Error::Corrupt) => Ok(()),
-                outcome => outcome,
-            }
-        };
-        stream::iter(self.children()).map(shed).buffer_unordered(self.in_flight()).try_collect().await
-    }
-
     async fn split(
         &self,
         children: impl IntoIterator<Item = u32>,
@@ -178,12 +165,7 @@ pub async fn spread_births(node: &Rc<Node>, config: &Config, partition: Partitio
     let raise = async |step: &Step| {
         step.insist_on(replicas);
         step.hear_all().await;
-        register::raise(step, replicas).await
-    };
-    let raise_and_shed = async |index| {
-        retry(index).run(raise).await?;
-        let deadline = node.context.host.now() + config.timeout;
-        Retry::split(node, Bucket { partition, index }, deadline, Tier::Put).await.map(drop)
+        register::raise(step, replicas, Tier::Repair).await
     };
     for run in node.geometry.runs(node.geometry.added_at(growth.level()), CHILDREN_PER_SURVEY) {
         let survey = async |step: &Step| {
@@ -199,7 +181,7 @@ pub async fn spread_births(node: &Rc<Node>, config: &Config, partition: Partitio
                 .then(|| Vec::from_iter(run.clone().filter(is_missing)))
                 .ok_or(Fault::Silent)
         };
-        let raises = stream::iter(retry(run.start).run(survey).await?).map(raise_and_shed);
+        let raises = stream::iter(retry(run.start).run(survey).await?).map(|index| retry(index).run(raise));
         raises.buffer_unordered(steps_in_flight(node) / LANES).try_collect::<()>().await?;
     }
     Ok(())

@@ -240,8 +240,27 @@ impl Walk<'_> {
 
     /// Passes the bucket that is `offset` places after the `first` of some `slots`.
     async fn pass(&self, leg: &Leg, first: u32, slots: &Slots, offset: u32) -> Result<Passed, Stop> {
-        let Size { record_bytes, has_external } = size_of_bucket(&self.node.geometry, slots, offset);
-        let is_first_step = Cell::new(true);
+        let bucket = Bucket { partition: leg.task.partition, index: first + offset };
+        // The parent's step would have to bring the child, and could take neither the time nor the room for a large one.
+        if let Some(child) = self.node.map().child(bucket) {
+            match Box::pin(self.pass_bucket(leg, child.index, None)).await {
+                Ok(_) | Err(Stop::Waits | Stop::Failed(Error::Corrupt)) => {}
+                Err(stop) => return Err(stop),
+            }
+        }
+        self.pass_bucket(leg, bucket.index, Some((slots, offset))).await
+    }
+
+    /// `surveyed` are its slots, if they have been read.
+    async fn pass_bucket(
+        &self,
+        leg: &Leg,
+        index: u32,
+        surveyed: Option<(&Slots, u32)>,
+    ) -> Result<Passed, Stop> {
+        let size = surveyed.map(|(slots, offset)| size_of_bucket(&self.node.geometry, slots, offset));
+        let Size { record_bytes, has_external } = size.unwrap_or_default();
+        let surveyed = Cell::new(surveyed);
         // The window must have room for a guess that is generous. The cap is paid for the likely case: one more such value.
         let mut bytes = record_bytes + if has_external { EXTERNAL_BYTES_GUESS } else { 0 };
         let mut paid_bytes = record_bytes + if has_external { record_bytes } else { 0 };
@@ -252,12 +271,12 @@ impl Walk<'_> {
                 if !leg.is_wanted(step) {
                     return Ok(None);
                 }
-                if is_first_step.take() {
+                if let Some((slots, offset)) = surveyed.take() {
                     step.recall(slots, offset);
                 }
                 recover::catch_up(step, &leg.task.catch_up, leg.tier(step), bytes).await.map(Some)
             };
-            match Box::pin(self.retry(first + offset).run(attempt)).await?.ok_or(Stop::Unwanted)? {
+            match Box::pin(self.retry(index).run(attempt)).await?.ok_or(Stop::Unwanted)? {
                 Progress::Passed(passed) => return Ok(passed),
                 Progress::Waits => return Err(Stop::Waits),
                 Progress::TooLarge(true_bytes) => {

@@ -18,7 +18,8 @@ use crate::cap::{Debt, Work, is_capped};
 use crate::leader::Leader;
 use crate::scrub::positions;
 use crate::setback::Setback;
-use crate::widen::{keep_level_words, require_room, runs_short, splits_that_fit, widen};
+use crate::spare_slots;
+use crate::widen::{keep_level_words, require_room, splits_that_fit, widen};
 
 /// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
 const CHILDREN_AT_ONCE: u32 = 256 << 10;
@@ -183,48 +184,47 @@ async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         Some((box_id, fitting?.ok()?))
     };
     let answers = join_all(map.members().map(|(box_id, _)| ask(box_id))).await;
-    let fitting: BTreeMap<BoxId, u64> = answers.into_iter().flatten().collect();
-    let lacks_room = Cell::new(false);
-    let begin = |map: &mut Map| {
-        let can_begin = |(_, partition): &(_, &Partition)| {
-            let has_room = |box_id| map.member(box_id).is_some_and(|it| it.level > partition.growth.level());
-            partition.growth.level() < level
-                && partition.unsearched.is_empty()
-                && partition.growth.can_begin(&partition.membership)
-                && (partition.on(has_room) & leader.present(partition)).len() == 3
-        };
-        let mut left = fitting.clone();
-        // A split that is under way may have yet to take its room.
-        for (_, site) in
-            map.partitions.iter().filter(|it| it.growth.is_splitting()).flat_map(Partition::replicas)
-        {
-            left.entry(site.box_id).and_modify(|count| *count = count.saturating_sub(1));
+    let mut fitting: BTreeMap<BoxId, u64> = answers.into_iter().flatten().collect();
+    let can_begin = |map: &Map, id| {
+        let partition = map.partition(id);
+        let has_room = |box_id| map.member(box_id).is_some_and(|it| it.level > partition.growth.level());
+        partition.growth.level() < level
+            && partition.unsearched.is_empty()
+            && partition.growth.can_begin(&partition.membership)
+            && (partition.on(has_room) & leader.present(partition)).len() == 3
+    };
+    let map = leader.council.map();
+    // A split that is under way may have yet to take its room.
+    for (_, site) in map.partitions.iter().filter(|it| it.growth.is_splitting()).flat_map(Partition::replicas)
+    {
+        fitting.entry(site.box_id).and_modify(|count| *count = count.saturating_sub(1));
+    }
+    let mut lacks_room = false;
+    let take_room = |&id: &PartitionId| {
+        let boxes = || map.partition(id).replicas().map(|(_, site)| site.box_id);
+        let fits = boxes().all(|box_id| fitting.get(&box_id) > Some(&0));
+        if fits {
+            boxes().for_each(|box_id| *fitting.entry(box_id).or_default() -= 1);
         }
-        let take_room = |(_, partition): &(_, &Partition)| {
-            let boxes = || partition.replicas().map(|(_, site)| site.box_id);
-            let fits = boxes().all(|box_id| left.get(&box_id) > Some(&0));
-            if fits {
-                boxes().for_each(|box_id| *left.entry(box_id).or_default() -= 1);
-            }
-            lacks_room.set(lacks_room.get() || !fits);
-            fits
-        };
-        let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
-        let chosen: Vec<_> = map
-            .each_partition()
-            .filter(can_begin)
-            .filter(take_room)
-            .take(count as usize)
-            .map(|(id, _)| id)
-            .collect();
+        lacks_room |= !fits;
+        fits
+    };
+    let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
+    let ready = map.each_partition().map(|(id, _)| id).filter(|&id| can_begin(&map, id));
+    let chosen = Vec::from_iter(ready.filter(take_room).take(count as usize));
+    let mend = async |id| spare_slots::mend(leader, &map, id).await.ok().map(|()| id);
+    let mut chosen = Vec::from_iter(join_all(chosen.into_iter().map(mend)).await.into_iter().flatten());
+    let begin = |next: &mut Map| {
+        let has_stayed = |id| next.partition(id).replicas().eq(map.partition(id).replicas());
+        chosen.retain(|&id| can_begin(next, id) && has_stayed(id));
         for &id in &chosen {
-            let Partition { growth, membership, .. } = map.partition_mut(id);
+            let Partition { growth, membership, .. } = next.partition_mut(id);
             growth.begin(membership);
         }
         !chosen.is_empty()
     };
     leader.publish(begin).await?;
-    Ok(lacks_room.get())
+    Ok(lacks_room)
 }
 
 /// Splits some of the partitions that are below `level`, and any that an earlier round has left unfinished.
@@ -278,7 +278,6 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     let spreads: Vec<_> = widen_meanwhile(leader, map.level(), spreads.collect()).await;
     let mut finished = Vec::from_iter(spreads.iter().flatten().copied());
     if finished.is_empty() {
-        shed_where_short(leader).await?;
         outcomes.into_iter().chain(spreads.into_iter().map(|it| it.map(drop))).collect::<Result<(), _>>()?;
         return if lacks_room { Err(NO_ROOM) } else { Ok(false) };
     }
@@ -301,36 +300,6 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         tracing::info!(level, buckets, "the index has doubled");
     }
     Ok(true)
-}
-
-/// A doubling that waits for a box has the keys that moved twice. That must not be what fills the other boxes.
-async fn shed_where_short(leader: &Leader<'_>) -> Result<(), Setback> {
-    let map = leader.node.map();
-    let generation = |brood: &Brood| map.partition(brood.partition()).membership.generation();
-    let mut broods = Brood::all(&leader.node, leader.config, &map);
-    broods.retain(|brood| {
-        let [is_borne, has_shed] = [&leader.borne, &leader.shed]
-            .map(|done| done.borrow().get(&brood.partition()) == Some(&generation(brood)));
-        is_borne && !has_shed
-    });
-    if broods.is_empty() {
-        return Ok(());
-    }
-    let ask = async |(box_id, _)| {
-        leader.council.serving(box_id)?;
-        let answer = leader.host().timeout(leader.config.patience, runs_short(leader, box_id)).await;
-        answer?.ok()?.then_some(box_id)
-    };
-    let short = Vec::from_iter(join_all(map.members().map(ask)).await.into_iter().flatten());
-    broods.retain(|brood| !map.partition(brood.partition()).on(|it| short.contains(&it)).is_empty());
-    let mut outcome = Ok(());
-    for brood in &broods {
-        match brood.shed().await {
-            Ok(()) => drop(leader.shed.borrow_mut().insert(brood.partition(), generation(brood))),
-            Err(error) => outcome = Err(error.into()),
-        }
-    }
-    outcome
 }
 
 /// Behind fences most parents are frozen without a write. That is worth a short wait, and no long one.

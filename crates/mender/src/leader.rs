@@ -53,8 +53,6 @@ pub struct Leader<'a> {
     pub handovers: RefCell<BTreeMap<PartitionId, Handover>>,
     /// In which generation all children of each partition have been found born.
     pub borne: RefCell<BTreeMap<PartitionId, Generation>>,
-    /// In which generation the parents of each partition have been made to shed, for want of room.
-    pub shed: RefCell<BTreeMap<PartitionId, Generation>>,
     /// Raised when some duty may have new work.
     pub changed: Signal,
     /// When something was last seen to be written, changed in the map, or out of order.
@@ -84,7 +82,6 @@ impl<'a> Leader<'a> {
             caught_up,
             handovers: RefCell::default(),
             borne: RefCell::default(),
-            shed: RefCell::default(),
             changed,
             stirred_at,
         }

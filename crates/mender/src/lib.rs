@@ -65,6 +65,7 @@ mod search;
 mod session;
 mod setback;
 mod slow;
+mod spare_slots;
 mod stand_in;
 mod surpass;
 mod tally;

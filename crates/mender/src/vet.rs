@@ -136,7 +136,7 @@ pub async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
     let level_and_read = async {
         step.insist_on(step.reachable());
         step.hear_all().await;
-        register::raise(step, others).await?;
+        register::raise(step, others, layout::Tier::Repair).await?;
         others.iter().for_each(|replica| step.ask_record(replica, true));
         for replica in others.iter() {
             step.summary(replica).ok_or(Fault::Silent)?;

@@ -16,7 +16,7 @@ use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use layout::{Array, BoxId, Bucket, Extent, Map, Segment, Tier, level_in, level_word};
 use meta::sweep::{self, Run};
-use replica::{Fault, Lease, Outlook, Step, board};
+use replica::{Fault, Lease, Step, board};
 
 use crate::leader::Leader;
 use crate::session::fill_slots;
@@ -95,19 +95,6 @@ pub async fn splits_that_fit(leader: &Leader<'_>, box_id: BoxId) -> Result<u64, 
         board::ask_for_sweep(link);
     }
     Ok(fitting)
-}
-
-/// Whether a box has less than an eighth left for puts, and its last sweep has not found more.
-pub async fn runs_short(leader: &Leader<'_>, box_id: BoxId) -> Result<bool, Setback> {
-    let lease = lease_on(leader, box_id)?;
-    let Lease { link, plan, .. } = &*lease;
-    let outlook = Outlook::from_word(link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
-    let wanted_bytes = plan.capacity_bytes() / 8;
-    if outlook.beat == 0 || outlook.room_bytes(plan, Tier::Put) >= wanted_bytes {
-        return Ok(false);
-    }
-    let table = sweep::segment_table(link, plan).await?;
-    Ok(table.into_iter().map(|word| Segment::from_word(word).room_in(Tier::Put)).sum::<u64>() < wanted_bytes)
 }
 
 /// Raises a box to `level`, and says so in the map.

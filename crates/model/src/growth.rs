@@ -3,6 +3,9 @@
 //! The model of one bucket shows that a bucket is linearizable, so here each is only a committed state and at most
 //! one uncommitted state on its primary. That may commit, be built on, or be dropped by a view change. Any step may
 //! have any map that has not been fenced out, and may use a proof however long ago it was made.
+//!
+//! The third replica may lag in either bucket for any time. Once it has had the counter, it must have it where the splitting of a
+//! last replica would look.
 
 use protocol::{
     Answer, Frozen, Generation, Group, Growth, Heard, Membership, Rank, Read, Replica, Taken, Vote, Write,
@@ -29,6 +32,14 @@ struct Bucket {
     uncommitted: Option<State>,
 }
 
+/// What matters of a replica that may lag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Third {
+    parent_has_counter: bool,
+    child: State,
+    has_had_counter: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Map {
     growth: Growth,
@@ -38,6 +49,7 @@ struct Map {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
     buckets: [Bucket; 2],
+    third: Third,
     /// Oldest first.
     maps: Vec<Map>,
     /// The counter as each step has read it that found the parent frozen.
@@ -71,6 +83,8 @@ enum Action {
     Bear(Step, usize, bool),
     Confirm(Step),
     Shed(Step),
+    /// The third replica gets the highest state that the step has heard.
+    Copy(Step),
     Begin,
     Fence,
     End,
@@ -97,6 +111,13 @@ impl Step {
     fn plan(self, base: State) -> Write {
         let rank = Rank { view: self.map.membership.generation().first_view(), seq: base.rank.seq + 1 };
         Write { base: base.rank, rank, primary: Replica::A, promises: Default::default() }
+    }
+
+    fn may_shed_on_third(self, world: &World) -> Option<bool> {
+        let (child, own) = (Step { bucket: CHILD, ..self }, world.third.child);
+        let (mut heard, _) = child.hear(world)?;
+        heard.answers[Replica::C] = Answer::Sound(Vote { rank: own.rank, promised: own.rank.view });
+        heard.may_shed_on(Replica::C, child.is_unborn(own)).ok()
     }
 
     /// What the step's action makes of the bucket, if it writes.
@@ -128,9 +149,25 @@ impl Step {
                 world.may_end |= taken.is_born();
             }
             Action::Shed(_) => return Some(State { counter: None, ..next }),
+            Action::Copy(_) if self.bucket == CHILD => world.third.child = world.buckets[CHILD].committed,
+            Action::Copy(_) => {
+                let sheds = world.third.parent_has_counter && base.counter.is_none();
+                if !sheds || !self.map.growth.is_splitting() || self.may_shed_on_third(world)? {
+                    world.third.parent_has_counter = base.counter.is_some();
+                    world.third.has_had_counter |=
+                        base.counter.is_some() && base == world.buckets[PARENT].committed;
+                }
+            }
             _ => {}
         }
         None
+    }
+}
+
+impl Third {
+    fn hides_counter(self, growth: Growth) -> bool {
+        let is_split_again = growth.level() == 0 || growth.is_unborn(self.child.rank, self.child.is_marked);
+        self.has_had_counter && self.child.counter.is_none() && !(is_split_again && self.parent_has_counter)
     }
 }
 
@@ -162,8 +199,8 @@ impl Model for Split {
 
     fn init_states(&self) -> Vec<World> {
         let maps = vec![Map { growth: Growth::default(), membership: Membership::new(Generation(0)) }];
-        let (buckets, frozen, may_shed, may_end, truth, writes, violation) = Default::default();
-        vec![World { buckets, maps, frozen, may_shed, may_end, truth, writes, violation }]
+        let (buckets, third, frozen, may_shed, may_end, truth, writes, violation) = Default::default();
+        vec![World { buckets, third, maps, frozen, may_shed, may_end, truth, writes, violation }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -177,9 +214,19 @@ impl Model for Split {
         for (&map, hears_primary) in world.maps.iter().flat_map(|map| [(map, false), (map, true)]) {
             let [parent, child] = [PARENT, CHILD].map(|bucket| Step { map, bucket, hears_primary });
             let home = if map.growth.level() == 0 { parent } else { child };
-            actions.extend([Action::Get(home), Action::Increment(home), Action::Touch(parent)]);
+            actions.extend([
+                Action::Get(home),
+                Action::Increment(home),
+                Action::Touch(parent),
+                Action::Copy(parent),
+            ]);
             if map.growth.level() > 0 {
-                actions.extend([Action::Touch(child), Action::Freeze(parent), Action::Confirm(child)]);
+                actions.extend([
+                    Action::Touch(child),
+                    Action::Freeze(parent),
+                    Action::Confirm(child),
+                    Action::Copy(child),
+                ]);
                 let rounds = |proof| [false, true].map(|is_last| Action::Bear(child, proof, is_last));
                 actions.extend((0..world.frozen.len()).flat_map(rounds));
                 actions.extend(world.may_shed.then_some(Action::Shed(parent)));
@@ -189,7 +236,7 @@ impl Model for Split {
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
         use Action::*;
-        let mut world = before.clone();
+        let (mut world, third) = (before.clone(), before.third);
         let mut map = *world.maps.last().expect("there is always a map");
         match action {
             Commit(bucket) => world.commit(bucket)?,
@@ -199,7 +246,9 @@ impl Model for Split {
                 Replica::POSITIONS.into_iter().for_each(|replica| map.membership.fence(replica, generation));
                 world.maps.retain(|map| map.membership.generation() == generation);
             }
-            End if world.may_end => map.growth.end(),
+            End if world.may_end && !map.growth.is_unborn(third.child.rank, third.child.is_marked) => {
+                map.growth.end()
+            }
             Begin | End => return None,
             Get(step)
             | Increment(step)
@@ -207,12 +256,16 @@ impl Model for Split {
             | Freeze(step)
             | Bear(step, ..)
             | Confirm(step)
+            | Copy(step)
             | Shed(step) => {
                 if let Some(state) = step.act(&mut world, &action) {
                     world.buckets[step.bucket].uncommitted = Some(state);
                     world.writes += 1;
                 }
             }
+        }
+        if world.third.hides_counter(map.growth) {
+            world.violation = Some("a last replica would hide the counter");
         }
         world.maps.extend((!world.maps.contains(&map)).then_some(map));
         (world.writes <= WRITES_MAX).then_some(world)

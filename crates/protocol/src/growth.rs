@@ -22,13 +22,13 @@
 //! doubling **announced**: some child of it has a committed state, if only an empty, unborn one. So if its map is lost,
 //! whether it is taken up cannot depend on which two replicas are searched, unless it holds nothing.
 //!
-//! **A key that had three copies keeps them,** so that a last replica hides none. Any later state of the parent may reach a
-//! replica that has missed the child. So the parent drops keys only once the child is [spread](Taken::is_spread), unless
-//! room is short, and the doubling ends only once all children are.
+//! **A key that had three copies keeps them,** so that a last replica hides none. The parent drops keys as soon as two replicas
+//! of the child have them. But no replica [gives up](Heard::may_shed_on) its copy in the parent while its own child lags. It
+//! gets the child first, or else lags in both. The doubling ends only once every child is born on every replica.
 
 use serde::{Deserialize, Serialize};
 
-use crate::agreement::{Heard, Write};
+use crate::agreement::{Answer, Heard, Stuck, Write};
 use crate::membership::Membership;
 use crate::rank::{Generation, Rank};
 use crate::replica::Replica;
@@ -82,7 +82,7 @@ impl Growth {
         self.is_splitting = self.level > 0;
     }
 
-    /// Call it once every child is [born](Taken::is_born) and [spread](Taken::is_spread).
+    /// Call it once every child is [born](Taken::is_born) on every replica.
     pub fn end(&mut self) {
         self.is_splitting = false;
     }
@@ -129,25 +129,33 @@ impl Frozen {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Taken {
     is_born: bool,
-    is_spread: bool,
 }
 
 impl Taken {
     /// Judges the child's state at `rank`.
     pub fn shown_by(heard: &Heard, rank: Rank, is_unborn: bool) -> Option<Taken> {
-        let is_spread = heard
-            .holding(|vote| vote.rank >= rank)
-            .includes(heard.group.members().without(Replica::Incoming));
-        heard.is_committed(rank).then_some(Taken { is_born: !is_unborn, is_spread })
-    }
-
-    /// Whether no replica lacks that state.
-    pub fn is_spread(self) -> bool {
-        self.is_spread
+        heard.is_committed(rank).then_some(Taken { is_born: !is_unborn })
     }
 
     /// Whether the parent may drop all the keys that move.
     pub fn is_born(self) -> bool {
         self.is_born
+    }
+}
+
+impl Heard {
+    /// Whether `replica` may take a state of a parent that lacks keys which move, and which that replica holds. Otherwise it
+    /// must first be raised in the child. This is what was heard of the child since that state was made, and
+    /// `is_unborn` is said of the replica's own.
+    ///
+    /// Damage in the child stops nothing, or it would close the parent's keys too. What is lost there is named by a salvage.
+    pub fn may_shed_on(&self, replica: Replica, is_unborn: bool) -> Result<bool, Stuck> {
+        match (self.answers[replica], self.latest()) {
+            (Answer::Silent, _) => Err(Stuck::NoQuorum),
+            (Answer::Damaged(_) | Answer::Quarantined(_), _) => Ok(true),
+            (Answer::Sound(_), _) if !is_unborn => Ok(true),
+            (Answer::Sound(_), Err(Stuck::NoQuorum)) if !self.damaged().is_empty() => Ok(true),
+            (Answer::Sound(own), latest) => Ok(own.rank >= latest?),
+        }
     }
 }

@@ -11,7 +11,6 @@ use protocol::clock::Stamp;
 use protocol::{Frozen, Rank, Taken, View};
 
 use crate::lease::Lease;
-use crate::node::Era;
 use crate::secure::secure_read;
 use crate::step::{Blobs, Fault, Step};
 use crate::write::{advance, look, plan, reach};
@@ -48,14 +47,6 @@ impl Load {
     pub fn bytes(&self) -> u64 {
         self.entries.iter().map(|entry| entry.blob_bytes() as u64).sum()
     }
-
-    /// Whether it is too large for the reserve for deletes, as one value can be on a small box.
-    fn outgrows_reserve(&self, step: &Step) -> bool {
-        let bytes = self.bytes();
-        let reserve_bytes =
-            |lease: &Lease| Tier::Delete.reserve_bytes(&lease.plan.geometry, lease.plan.segments);
-        step.era().leases().any(|lease| 2 * bytes > reserve_bytes(lease))
-    }
 }
 
 impl Split {
@@ -65,12 +56,6 @@ impl Split {
 
     pub fn is_born(&self) -> bool {
         self.taken.as_ref().is_some_and(|(taken, _)| taken.is_born())
-    }
-
-    /// Whether the parent should drop what the child has taken.
-    pub(crate) fn may_shed(&self, era: &Era) -> bool {
-        self.taken.as_ref().is_some_and(|(taken, _)| taken.is_spread())
-            || era.leases().any(|it| it.is_short())
     }
 
     fn moves(&self, step: &Step, entry: &Entry) -> bool {
@@ -89,6 +74,14 @@ impl Step {
     pub fn require_born(&self, summary: &Summary) -> Result<(), Fault> {
         if self.is_unborn(summary.rank(), summary.unborn) { Err(Fault::Unborn) } else { Ok(()) }
     }
+}
+
+/// The tier for giving a child `bytes` that its parent then drops. One value can be too large for the reserve for deletes
+/// of a small box.
+pub(crate) fn tier_for_move(step: &Step, bytes: u64, tier: Tier) -> Tier {
+    let reserve_bytes = |lease: &Lease| Tier::Delete.reserve_bytes(&lease.plan.geometry, lease.plan.segments);
+    let outgrows_reserve = step.era().leases().any(|lease| 2 * bytes > reserve_bytes(lease));
+    if tier == Tier::Delete && outgrows_reserve { Tier::Settle } else { tier }
 }
 
 /// A quarter of the smallest reserve for deletes, from which a full pool must pay for several splits at once.
@@ -161,18 +154,9 @@ pub async fn bear(step: &Step, split: &Split, load: &Load, tier: Tier) -> Result
             state.stamp = state.stamp.max(step.context().clock.now().heed(load.stamp));
             state.unborn = !load.is_last;
         };
-        let tier = if tier == Tier::Delete && load.outgrows_reserve(step) { Tier::Settle } else { tier };
-        advance(step, plan, tier, add_load).await?
+        advance(step, plan, tier_for_move(step, load.bytes(), tier), add_load).await?
     };
     Ok(Split { is_slow: load.is_slow, ..taken_in(step, split, &state).await? })
-}
-
-/// Takes up a split whose child somebody has borne.
-pub(crate) async fn find_born(step: &Step, split: &Split) -> Result<Split, Fault> {
-    look(step).await?;
-    let (_, latest) = step.holder(step.heard().latest()?)?;
-    step.require_born(&latest)?;
-    taken_in(step, split, &reach(step, latest.rank()).await?).await
 }
 
 /// How far a split has come in this state of its child, which must be committed.
@@ -194,6 +178,7 @@ pub async fn shed(step: &Step, split: &Split, renews: bool, tier: Tier) -> Resul
     if kept.len() == base.entries.len() {
         return Ok(());
     }
+    step.ask_children().await;
     // An intent or a decision names its transaction by its write, which must therefore stay.
     if let Some(first) = kept.first_mut().filter(|first| renews && first.role == Role::Value) {
         // Only a new blob goes in the new record. Left where it is, it would cost each get another round trip.

@@ -133,6 +133,8 @@ pub struct Step {
     pub(crate) has_met_twin: Cell<bool>,
     /// It has heard a folded head without the words that go with it.
     pub(crate) has_bare_fold: Cell<bool>,
+    /// The replicas on which the bucket's child is known to be born.
+    pub(crate) has_born_child: Cell<ReplicaSet>,
     heard: RefCell<Heard>,
     pub(crate) sights: RefCell<PerReplica<Sight>>,
 }
@@ -193,6 +195,7 @@ impl Step {
             awaits_leases: false,
             has_met_twin: Cell::new(false),
             has_bare_fold: Cell::new(false),
+            has_born_child: Cell::default(),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
             era,

@@ -11,6 +11,7 @@ mod ledger;
 mod lineage;
 mod quarantine;
 mod rejoins;
+mod third_copies;
 mod vetoes;
 mod witnesses;
 
@@ -31,6 +32,7 @@ pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
 pub use self::rejoins::RejoinAudit;
+pub use self::third_copies::ThirdCopyAudit;
 use self::vetoes::Vetoes;
 use self::witnesses::Disks;
 pub use self::witnesses::WitnessAudit;

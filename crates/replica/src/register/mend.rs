@@ -9,7 +9,7 @@ use crate::step::{Fault, Step};
 use crate::{commit_note, note_word, recover, secure, twin, write};
 
 /// Commits the latest state, and raises those of `replicas` that lag.
-pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
+pub async fn raise(step: &Step, replicas: ReplicaSet, tier: Tier) -> Result<(), Fault> {
     let rank = match step.heard().read()? {
         Read::Committed(rank) if step.heard().may_raise_to(rank) => rank,
         read => {
@@ -22,7 +22,7 @@ pub async fn raise(step: &Step, replicas: ReplicaSet) -> Result<(), Fault> {
     for replica in replicas.iter() {
         let vote = step.summary(replica).ok_or(Fault::Silent)?.vote;
         if vote.rank < rank {
-            Box::pin(recover::raise(step, replica, vote.raised_to(rank), Tier::Repair, u64::MAX)).await?;
+            Box::pin(recover::raise(step, replica, vote.raised_to(rank), tier, u64::MAX)).await?;
         }
     }
     Ok(())

@@ -84,7 +84,10 @@ impl GenerationAudit {
         let has_caught_up_here = |map: &Map| {
             map.replicas(bucket.partition).any(|it| it.boot == access.target.greeting().boot && !it.is_active)
         };
+        // The slot of a level that its partition does not use yet has never had a vote.
+        let is_in_use = self.0.newest_map().is_none_or(|map| map.contains(bucket));
         if is_damaged
+            && is_in_use
             && (old ^ new).count_ones() > 1
             && !anatomy.is_quarantined(new)
             && !self.0.shown.borrow().values().any(has_caught_up_here)

@@ -376,7 +376,7 @@ fn a_doubling_without_meta_leaves_room_for_calls() {
     });
 }
 
-/// The children are born while there is room to spare, so their parents keep the keys.
+/// The parents drop their keys on the two boxes that are left, though the third lacks the children.
 #[test]
 fn a_doubling_that_waits_for_a_box_gives_its_room_to_puts() {
     let adjust = |recipe: &mut Recipe| {

@@ -205,6 +205,9 @@ fn a_last_replica_that_has_lagged_through_doublings_hides_no_key() {
             let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));
             sell_all(&server).await?;
             story.tell(&[Wait(2000)]).await?;
+            // Under a cap the leader splits alone, and surveys the children afterwards. Otherwise it might read a birth
+            // that is then undone, which is a slot that goes back and not one that lags.
+            ask(pool, Wish::Pace { bytes_per_s: Some(1 << 30) }).await?;
             let lagging = story.the(LAGGING).clone();
             drop(upon(pool, move |pool, access, _| {
                 let begins = map_written(access).is_some_and(|map| map.level() == 2);
