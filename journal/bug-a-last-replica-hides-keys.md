@@ -19,4 +19,6 @@ It also ends only in the generation in which that was seen, for a later one may 
 **What is left.** A server that has found a box short of room sheds all the same, for otherwise one box that is out could stop the deletes of a full pool. So [does the mender](bug-a-waiting-doubling-fills-the-boxes.md).
 And an earlier release may have ended a doubling beside a replica that lags. In both cases the keys have two copies until the scrub has come by.
 
+[A rule for each replica](a-replica-sheds-only-behind-its-child.md) has since replaced the first half of this fix.
+
 **Tests.** `a_last_replica_keeps_the_keys_of_a_child_that_it_has_missed`, `a_last_replica_that_has_lagged_through_doublings_hides_no_key`.

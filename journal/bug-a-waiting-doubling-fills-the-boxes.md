@@ -16,4 +16,6 @@ The value that stays is not copied into the new record, so its gets take another
 
 **What is left.** The keys that were shed have two copies, until the box is back and has caught up. Puts that fill the last eighth faster than the walk frees room can get `OOM` meanwhile.
 
+[A rule for each replica](a-replica-sheds-only-behind-its-child.md) has since replaced this fix.
+
 **Test.** `a_doubling_that_waits_for_a_box_gives_its_room_to_puts`. Without the fix, its puts fail at 71%.
