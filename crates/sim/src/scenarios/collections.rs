@@ -513,7 +513,7 @@ fn a_closure_that_swallows_its_errors_has_the_right_answer_without_a_cache() {
         for number in 0..100u8 {
             said(server.list(KEY, move |list| list.push(End::Back, &[[number; 40]])).await)?;
         }
-        require(has_only_live_nodes(pool).await?.nodes > 5, "the list is not large")?;
+        require(has_only_live_nodes(pool).await?.nodes > Some(5), "the list is not large")?;
         let reader = another_server(pool).await?.1.server;
         let first = reader.list(KEY, |list| Ok(list.get(0).unwrap_or(None))).await;
         require(first == Ok(Some(vec![0; 40])), "an element has passed for absent")?;
@@ -542,7 +542,7 @@ fn nodes_are_found_and_pruned_while_the_index_doubles() {
         }
         has_grown().await?;
         said(server.put(FAR_KEY, "text").await)?;
-        require(has_only_live_nodes(pool).await?.keys == 2, "nodes count as keys")?;
+        require(has_only_live_nodes(pool).await?.keys == Some(2), "nodes count as keys")?;
         require(read_cold(pool, KEY).await? == writes, "a write is missing")?;
         said(server.put(KEY, "text").await)?;
         has_no_nodes(pool).await
