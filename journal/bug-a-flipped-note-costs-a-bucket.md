@@ -20,7 +20,7 @@ Nobody read it while three replicas answered, neither calls, nor the scrub, nor 
 
 **Fix.**
 
-- A note's check must be a real hash of all that it says. That makes such notes rare, and cannot rule them out.
+- The notes of format 7 have real hashes. Noise still passes for one about once in 60 million.
 - The deep scrub and `check` read the notes. One that shows a loss which three active replicas deny is damage. The scrub commits a write on all three, and then erases it.
 - The leader reads the slots that a doubling adds just before it begins, and empties any whose head is damaged.
 
@@ -33,8 +33,8 @@ Nobody read it while three replicas answered, neither calls, nor the scrub, nor 
 | Scrub and check the unused slots. | They pass through a time in which they are filled and no word says so, which a patrol cannot know. And they are read in every pass, for as long as a doubling waits. |
 | Write the unused slots afresh. | The audit forbids a write to a slot without CAS, and rightly: 4 seeds of 900 said so. |
 
-**Cost.** The deep scrub and `check` read one note beside each slot. A doubling reads its new slots once more.
+**Cost.** The deep scrub and `check` read both copies of each note, 48 bytes beside a slot of 32. A doubling reads its new slots once more.
 
 **What is left.** If both holders of a write forget it and keep their notes, the scrub erases those, and logs that. Calls that hear three replicas have answered without that write by then.
 
-**Tests.** `scenarios/latent.rs`. The search has an encore that plays the fault run's sequence, and damages notes in its storms too. With the reading of notes taken out, it found this bug in 2 of 3,000 seeds.
+**Tests.** `scenarios/latent.rs`. The search has an encore that plays the fault run's sequence, and damages notes in its storms too. With the reading of notes taken out, and the notes of format 6, it found this bug in 2 of 3,000 seeds.
