@@ -4,7 +4,7 @@
 //! A partition's vetting ends with its generation, because a replica that restarts may come back with less.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{BoxId, Bucket, Map, PartitionId};
+use layout::{BoxId, Bucket, Map, PartitionId, Tier};
 use protocol::{Replica, ReplicaSet};
 use replica::{Error, Fault, Step, recover, register};
 
@@ -136,7 +136,7 @@ pub async fn is_whole(step: &Step, others: ReplicaSet) -> Result<bool, Fault> {
     let level_and_read = async {
         step.insist_on(step.reachable());
         step.hear_all().await;
-        register::raise(step, others, layout::Tier::Repair).await?;
+        register::raise(step, others, Tier::Repair).await?;
         others.iter().for_each(|replica| step.ask_record(replica, true));
         for replica in others.iter() {
             step.summary(replica).ok_or(Fault::Silent)?;

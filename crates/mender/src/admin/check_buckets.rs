@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, PartitionId, ValueKind};
-use protocol::ReplicaSet;
+use protocol::{Replica, ReplicaSet};
 use replica::{Error, Fault, Node, Retry, Step, register};
 
 use super::check_report::Findings;
@@ -48,7 +48,9 @@ async fn walk(node: &Rc<Node>, partition: PartitionId, found: &mut Findings) -> 
     loop {
         let (run, next) = read_run_on(node, cursor, ReplicaSet::EMPTY, Depth::Deep, BUCKET_PATIENCE).await;
         let (read, mut rows) = run?;
-        found.is_partial |= !read.includes(node.map().group(cursor).members() & positions());
+        let group = node.map().group(cursor);
+        // Without a quorum no bucket can be judged. A replica that moves in is not read, and must not make it seem so.
+        found.is_partial |= !read.includes(group.members() & positions()) || !group.is_quorum(read.with(Replica::Incoming));
         rows.retain(|row| row.deserves_visit(&node.geometry, Depth::Deep));
         let mut visits = stream::iter(rows).map(|row| visit(node, row)).buffered(BUCKETS_IN_FLIGHT_MAX);
         while let Some(in_bucket) = visits.next().await {
