@@ -50,7 +50,8 @@ async fn walk(node: &Rc<Node>, partition: PartitionId, found: &mut Findings) -> 
         let (read, mut rows) = run?;
         let group = node.map().group(cursor);
         // Without a quorum no bucket can be judged. A replica that moves in is not read, and must not make it seem so.
-        found.is_partial |= !read.includes(group.members() & positions()) || !group.is_quorum(read.with(Replica::Incoming));
+        found.is_partial |=
+            !read.includes(group.members() & positions()) || !group.is_quorum(read.with(Replica::Incoming));
         rows.retain(|row| row.deserves_visit(&node.geometry, Depth::Deep));
         let mut visits = stream::iter(rows).map(|row| visit(node, row)).buffered(BUCKETS_IN_FLIGHT_MAX);
         while let Some(in_bucket) = visits.next().await {
