@@ -102,6 +102,11 @@ fn shows_loss(note: Note, top: Rank) -> bool {
         }
 }
 
+/// The same by what is secured alone. A damaged primary may have chosen states that it never got to copy.
+fn shows_secured_loss(note: Note, top: Rank) -> bool {
+    note.secured_seq > top.seq || (note.height.is_secured && shows_loss(note, top))
+}
+
 /// What a step must see to before it goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
@@ -137,6 +142,7 @@ impl Heard {
         let (missing, top) = (self.missing(), self.top()?);
         let read = ReplicaSet::of(|replica| notes.0[replica].is_some());
         let unread = (self.sound() | self.damaged()).minus(read).without(Replica::Incoming);
+        let ahead = notes.on(|it| shows_loss(it, top) || (it.height.rank > top && !missing.is_empty()));
         let pair = self.group.pair_in(self.sound());
         let trusts_one_medium = pair.iter().any(|it| notes.0[it].is_none_or(|it| it.rest_on_medium()));
         let slow = missing.minus(self.damaged() | *out).without(Replica::Incoming);
@@ -149,7 +155,7 @@ impl Heard {
             None
         } else if !unread.is_empty() {
             Some(Lack::Notes(unread))
-        } else if notes.each().any(|it| shows_loss(it, top) || (it.height.rank > top && !missing.is_empty()))
+        } else if !notes.on(|it| shows_secured_loss(it, top)).is_empty() || !(ahead & self.sound()).is_empty()
         {
             Some(Lack::Third)
         } else if trusts_one_medium && !slow.is_empty() {
@@ -166,10 +172,10 @@ impl Heard {
     /// If only a damaged replica's note shows it, nobody knows which of the others has forgotten, and either will do.
     pub fn behind_its_note(&self, notes: &Notes) -> Option<Replica> {
         let top = self.top().filter(|_| self.sound().without(Replica::Incoming).len() < 3)?;
-        let showing = notes.on(|note| shows_loss(note, top));
-        let suspects = if (showing & self.damaged()).is_empty() { showing } else { ReplicaSet::ALL };
-        let mut sound = [showing, suspects].into_iter().flat_map(|it| (it & self.sound()).iter());
-        sound.next()
+        let own = notes.on(|note| shows_loss(note, top)) & self.sound();
+        let is_shown_by_damaged =
+            !(notes.on(|note| shows_secured_loss(note, top)) & self.damaged()).is_empty();
+        own.iter().next().or(self.sound().iter().next().filter(|_| is_shown_by_damaged))
     }
 
     /// The replicas whose notes, read before the slots, show a loss that three active replicas deny. That is damage which

@@ -438,6 +438,33 @@ fn the_note_beside_a_damaged_slot_is_heeded() {
     }
 }
 
+/// The primary has chosen the first state of a later view, which nobody has copied.
+#[test]
+fn a_choice_beside_a_damaged_slot_closes_no_key() {
+    for mends in [false, true] {
+        Stage::play(async move |stage| {
+            let (pool, model) = (&stage.pool, &stage.boxes[0]);
+            let held = header_on(pool, model, stage.bucket).ok_or("no header")?.state.rank;
+            let view = protocol::View { number: held.view.number + 3, ..held.view };
+            let rank = protocol::Rank { view, seq: held.seq + 1 };
+            let height = protocol::Height { rank, is_secured: false, promised: view };
+            let note = protocol::Note { height, ..Default::default() };
+            model.store(
+                stage.note_address(0),
+                &CommitNote::of(&pool.plan.geometry, stage.bucket, note, rank).to_bytes(),
+            );
+            wipe_slot(pool, model, stage.bucket);
+            if mends {
+                start_dogged_mender(pool, |_| ());
+                let is_mended =
+                    async || require(header_on(pool, model, stage.bucket).is_some(), "nothing is repaired");
+                pool.eventually(ms(5000), is_mended).await?;
+            }
+            done(get(pool, &stage.other, 0).await)
+        });
+    }
+}
+
 fn play_forgotten_note(
     adjust: fn(&mut Recipe),
     meanwhile: impl AsyncFn(&Stage, [usize; 2]) -> Result<(), String> + Copy + 'static,
