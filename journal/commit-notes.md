@@ -39,6 +39,13 @@ Two cases have no copy, and there a step does wait until the third is out:
 - **After a restart,** until the mender has put the secured seqs back. The first idea was to do that while a replica catches up. But a replica that is believed beside a dead box never catches up.
 - **Behind an RDMA card,** which pins scratch space, a box offers a sixteenth of its region and not a quarter. That is enough for one bucket in 384 bytes.
 
+Two later finds changed these rules. A search found that a damaged primary's note may have chosen a state which was never copied, so only what it has secured counts there.
+A tester had a medium lose the note at a restart, and the slot afterwards. So every catch-up now hands the note down, and not only a move.
+
+**What is left** is the mender's own patience. It believes a restarted replica once the third box has been too slow for a session, or for a step during 3 s, and such a box is not out.
+A medium that has lost slot and note at that restart then costs the write. The tester showed it with a third box that took 200 ms for each request after a power loss, and 300 ms otherwise.
+To wait for that box means to catch up at its pace, against the promise that a slow third delays the keys by 3 s. A way out that has not been tried is to believe the replica, but withhold its refilled notes until it has been compared, and to open the slow box for reading.
+
 ## Empty states
 
 A delete used to fold its state into the head at once. Such a state has no author, so authors raced for a *title* in scratch, and no note could tell two deletes apart. A folded head also has only 12 bits that tie it to its bucket, so a misplaced one passed once in 4,096.
@@ -61,8 +68,18 @@ Location hints went with the word that they shared. They saved a cold get one ex
 | `onsale` through one gateway | 205, 221, 245 | 201, 208, 206 |
 | `holds` through the library | 590, 634, 666 | 666, 701, 768 |
 
-We expected no gain. The hints are its likely cause, for a quarter of the rate went when they became CASes. They were not measured by themselves.
+With one of three boxes killed, at a35c851b:
+
+| `onsale` through the library | 882a5aae | a35c851b |
+|---|---|---|
+| closed loop, thousands a second | 379, 337, 308 | 492, 463, 447 |
+| at 50,000 a second: the reads' p99, ms | 1.0, 1.6, 1.5 | 1.8, 2.0, 2.1 |
+| the writes' p99, ms | 1.7, 2.8, 2.6 | 3.4, 3.8, 4.0 |
+
+So [the checks](a-pass-lasts-one-step.md) nearly double a call's wait beside a dead box: the median write went from 0.9 ms to 1.8. The host kept the processors waiting more in two runs of 882a5aae than in any other.
+
+We expected no gain in the closed loop. The hints are its likely cause, for a quarter of the rate went when they became CASes. They were not measured by themselves.
 
 ## What the model shows
 
-`crates/model/src/evidence.rs` runs these rules with a slot that goes back, a medium that takes the note back too, and a box that goes back whole. It lands a note's words, and its two copies, one by one in both orders. Without the copy in scratch it loses a write beside a slow replica.
+`crates/model/src/evidence.rs` runs these rules with a slot that goes back, a medium that takes the note back too, and a box that goes back whole. It lands a note's words, and its two copies, one by one in both orders. That showed that a promise must also claim the choice for its base, for a twin's height may have landed and its choice be on its way. Without the copy in scratch it loses a write beside a slow replica.

@@ -19,7 +19,7 @@
 //! counts as before the [cut](crate::cut), whenever it is committed. No call may therefore miss it after the cut, and
 //! leave it open. A committed state of a later view takes it in, or leaves it out for good.
 
-use crate::agreement::{Heard, Write};
+use crate::agreement::{Heard, Vote, Write};
 use crate::note::{Copies, Height, Name, Note};
 use crate::rank::{Rank, View};
 use crate::replica::{PerReplica, Replica, ReplicaSet};
@@ -186,10 +186,16 @@ impl Heard {
         notes.on(|note| top.is_some_and(|top| shows_loss(note, top)))
     }
 
-    /// The note that the incoming replica must [inherit](Note::inheriting) before it takes over, because one of the two
-    /// that stay may lack its state.
-    pub fn heirs_note(&self, notes: &Notes) -> Option<Note> {
-        let held = self.vote(Replica::Incoming)?.rank;
+    /// Whether a position was heard with less than `replica`.
+    pub fn is_ahead_of_another(&self, replica: Replica) -> bool {
+        let behind = |held: &Vote| self.holding(|vote| vote.rank < held.rank).without(Replica::Incoming);
+        self.vote(replica).is_some_and(|held| !behind(held).is_empty())
+    }
+
+    /// The note that a replica which is catching up must [inherit](Note::inheriting), because another may lack its state.
+    /// One that moves in has never had it, and one that has restarted may have lost it.
+    pub fn heirs_note(&self, heir: Replica, notes: &Notes) -> Option<Note> {
+        let held = self.vote(heir)?.rank;
         let secured = notes.each().filter(|note| note.height.is_secured && note.height.rank <= held);
         let latest = secured.max_by_key(|note| (note.height.rank, note.choice.rank == note.height.rank));
         let Note { height, choice, .. } = latest.unwrap_or_default();
@@ -198,8 +204,7 @@ impl Heard {
         let note = Note { height, choice, secured_seq };
         let holders = self.holding(|vote| vote.rank >= height.rank && vote.rank.seq >= secured_seq);
         let may_lack = |it: Replica| self.group.at(it).len() == 1 && !holders.contains(it);
-        let lacks_it =
-            notes.0[Replica::Incoming].unwrap_or_default().each().any(|it| it.inheriting(note) != it);
+        let lacks_it = notes.0[heir].unwrap_or_default().each().any(|it| it.inheriting(note) != it);
         (Replica::POSITIONS.into_iter().any(may_lack) && lacks_it).then_some(note)
     }
 

@@ -69,11 +69,11 @@ pub(crate) async fn promise(step: &Step, replicas: ReplicaSet, view: View, base:
     step.check_afresh(step.group().pair_in(replicas)).await
 }
 
-/// Gives the incoming replica the [note that it lacks](Heard::heirs_note), if the step has read one.
-pub(crate) async fn hand_down(step: &Step) -> Result<(), Fault> {
-    let Some(secured) = step.heard().heirs_note(&seen(step)) else { return Ok(()) };
+/// Gives a replica that is catching up the [note that it lacks](Heard::heirs_note), if the step has read one.
+pub(crate) async fn hand_down(step: &Step, heir: Replica) -> Result<(), Fault> {
+    let Some(secured) = step.heard().heirs_note(heir, &seen(step)) else { return Ok(()) };
     let top = step.judge(Heard::top).unwrap_or_default();
-    change(step, Replica::Incoming.into(), top, |note| Ok(note.inheriting(secured))).await.map(drop)
+    change(step, heir.into(), top, |note| Ok(note.inheriting(secured))).await.map(drop)
 }
 
 pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {

@@ -29,7 +29,13 @@ pub enum Progress {
 /// Passes a bucket on its slots alone, if it can.
 /// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
 pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: &Notes) -> Option<Passed> {
-    let are_in_order = heard.behind_its_note(notes).is_none() && heard.heirs_note(notes).is_none();
+    let target = catch_up.target();
+    // Only a move has its notes read with its slots.
+    let may_inherit = match target {
+        Replica::Incoming => heard.heirs_note(target, notes).is_some(),
+        _ => heard.is_ahead_of_another(target),
+    };
+    let are_in_order = heard.behind_its_note(notes).is_none() && !may_inherit;
     match catch_up.need(&step.partition().membership, heard) {
         Ok(Need::Nothing(passed)) if are_in_order => Some(passed),
         _ => None,
@@ -52,9 +58,9 @@ pub async fn catch_up(
         quarantine_if_behind_note(step).await?;
         let acted = match catch_up.need(&step.partition().membership, &step.heard())? {
             Need::Nothing(passed) => {
-                if target == Replica::Incoming {
+                if target == Replica::Incoming || step.judge(|heard| heard.is_ahead_of_another(target)) {
                     commit_note::read(step, step.judge(Heard::sound)).await?;
-                    commit_note::hand_down(step).await?;
+                    commit_note::hand_down(step, target).await?;
                 }
                 return Ok(Progress::Passed(passed));
             }

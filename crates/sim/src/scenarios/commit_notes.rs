@@ -511,6 +511,32 @@ fn a_medium_that_forgets_slot_and_note_after_a_restart_costs_no_answer() {
     );
 }
 
+/// The catch-up gives it back its slot, and the replica that lags stays as it is.
+#[test]
+fn a_medium_that_forgets_at_a_restart_and_again_afterwards_costs_no_answer() {
+    for ([lagging, forgetful, late], loses_slot) in CASTS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        Stage::play(async move |stage| {
+            let pool = &stage.pool;
+            // Its scrub would raise the replica that lags, but rests after one pass.
+            start_dogged_mender(pool, |config| config.wait_for_third = ms(3000));
+            pool.world.sleep(ms(3000)).await;
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            let generation = || pool.map().map(|map| map.group(stage.bucket).generation());
+            let before = generation();
+            loses_slot.then(|| stage.forget(forgetful));
+            stage.forget_note(forgetful);
+            restart(pool, [&stage.boxes[forgetful]]);
+            pool.eventually(ms(5000), async || require(generation() > before, "the box is not let in"))
+                .await?;
+            all_active(pool).await?;
+            pool.world.sleep(ms(300)).await;
+            kill_all(pool, Role::Mender);
+            stage.forgets_and_calls(forgetful, late, GET).await
+        });
+    }
+}
+
 /// Its silence ends the wait, long before the call's deadline.
 #[test]
 fn a_frozen_box_is_out_after_a_quarter_of_the_timeout() {
