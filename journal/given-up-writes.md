@@ -50,5 +50,5 @@ The looks for a close at a connection's start, after each read that followed a p
 
 ## What is left
 
-[The limits](../docs/guarantees.md#limits) list it. A close that is still in the network cannot be told from a client that waits. A thread notices a stall only by a late tick, so one of under 0.3 s may go unseen.
+[The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) list it. A close that is still in the network cannot be told from a client that waits. A thread notices a stall only by a late tick, so one of under 0.3 s may go unseen.
 A post has no base, so a combiner may apply it until its deadline. A command that changes nothing, such as a `DEL` of an absent key, makes no swap lose.
