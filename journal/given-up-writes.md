@@ -51,4 +51,6 @@ The looks for a close at a connection's start, after each read that followed a p
 ## What is left
 
 [The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) list it. A close that is still in the network cannot be told from a client that waits. A thread notices a stall only by a late tick, so one of under 0.3 s may go unseen.
+A full close looks like the end of a stream until the next reply is reset. If the gateway pauses just then, one write leaves on a new base: it replaced a newer value in 17 of 18 trials with pauses of 0.6 and 1.2 s.
+Untried: a stall after such a close could count as giving up, at the price of refusing the rest of an `nc -N` stream.
 A post has no base, so a combiner may apply it until its deadline. A command that changes nothing, such as a `DEL` of an absent key, makes no swap lose.
