@@ -31,4 +31,4 @@ So the new pool's first map leaps above the old one's, which makes every node fe
 A second run needs every box, and a mender to open them, which took about 3.3 s in the tests because the deposed mender stands by first. A first run no longer needs every box.
 The deletes, `leases.rs` and the taking over of the mark are gone, and `admin/renew.rs` is new. So the code is not smaller.
 
-**Tests.** `a_second_run_that_is_killed_at_any_step…` and `a_second_run_that_is_overtaken_at_any_step…`. The swap that lies on one box was not staged: `a_second_run_drops_the_keys…` demands a new pool id, and fails without the change.
+**Tests.** `a_second_run_that_is_killed_at_any_step…` and `a_second_run_that_is_overtaken_at_any_step…`. The swap that lies on one box was not staged: `a_second_run_drops_the_keys…` demands a new pool id instead.
