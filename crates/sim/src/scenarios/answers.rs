@@ -489,6 +489,7 @@ fn most_puts_with_a_short_timeout_are_served_beside_those() {
                 refused += usize::from(server.put(format!("k{}", world.dice.below(4)), "1").await.is_err());
             }
             is_over.set(true);
+            println!("{refused} of 200 puts were refused");
             require(refused <= 30, &format!("{refused} puts were refused"))
         };
         let setters = futures::future::join_all(servers[..3].iter().map(keep_setting));
