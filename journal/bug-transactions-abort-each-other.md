@@ -39,6 +39,19 @@ So a write with a short timeout had too little left for itself. It waited two th
 A call that is no transaction now gives a rival more than a quarter of its time only while it keeps 64 round trips. It aborts living transactions that much sooner. Test: `a_put_with_a_short_timeout_soon_aborts_a_slow_update_that_is_alive`.
 That is no cure: 1 of 2,400 was still refused, for a put has no claim on the gap that it has made. `a_put_with_a_short_timeout_is_served_beside_large_transactions_and_slow_updates` is expected to fail, with 40 ms.
 
+That test has become `most_puts_with_a_short_timeout…`, which lets 30 of 200 be refused. The mean was 20, give or take 5, before and after the rule of the last section, so one luck in ten tripped it.
+A call that has fewer than those 64 round trips now waits half as long for a rival. Of 200 puts, on six pools:
+
+| rule for such a call | refused |
+|---|---|
+| as it was | 20 |
+| **it waits half as long** | 13 |
+| it does not wait for its second rival | 17 |
+| it does not wait for a slow update | 18 |
+| it does not wait for a rival that asks for more patience than the call has left | 6 |
+
+The last is best here. But where all timeouts are that short, every plain write would abort every transaction that it meets. That was not measured, so it was not taken.
+
 **Attacked** by `large_transactions_are_whole_while_their_servers_stall_and_die`. None was torn on 40 seeds.
 
 **Built, and not kept,** for they saved nothing on real processes: one poll for all of a coordinator's blocked calls, a first read that passes intents, and counting a transaction's age from the end of its line.
@@ -111,5 +124,6 @@ So a line notes how long a pending rival on its key has waited. For its next eig
 **Not kept.** The long memory was best here, and more than halved the rate of an overloaded key on one server, whose own stragglers count as rivals. A dead or slow rival would have done the same for half a minute.
 Now it costs at most eight breaks. With the long memory, two servers lost 2% of their calls at a break of 25 round trips, and 11% at 40. Real processes were not measured.
 
-**Test.** `a_snapshot_is_not_starved_by_transfers` runs 40 seeds where it ran two, with the same limits, and with the limit of 1% that `few_calls_are_refused_in_a_long_line…` had on eight.
+**Test.** `a_snapshot_is_not_starved_by_transfers` runs 40 seeds where it ran two. It passed 80 with no refused snapshot, and with a third luck the eleventh had one. So the starvation is about ten times rarer, and not gone, and two seeds of the 40 may have one.
+Its other limit is the same, and it has the limit of 1% that `few_calls_are_refused_in_a_long_line…` had on eight.
 That test and the expected failure are gone. More servers, or longer lines, still have refusals. One line for all servers, in the order of age, has not been built.

@@ -11,3 +11,6 @@ The program of the simulator's tests fell from 60.7 to 50.9 MB. Its build was no
 **CI** runs the simulator that the tests have built. Development dependencies turn on features, so `cargo run` after `cargo test` compiled most crates again.
 
 **A wrong step.** The coordinator first kept its change's last output in a cell, as a plain write does. It would then hold a large reply while the second run built another. It boxes the output instead.
+
+**Not chosen: `cargo-nextest`, or several programs for the scripts.** A whole `cargo xtask ci` from an empty build folder took 14 minutes on 32 cores: 1.4 for the lints, 5 to build the tests, and under 6 to run them.
+Of those, the pools take 91 s, the models 85, the simulator 88 and the fault runs 36. The models and the simulator already use all cores, and beside them the real pools would be refused calls. All the rest is about half a minute.

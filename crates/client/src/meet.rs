@@ -407,6 +407,10 @@ impl<'a> Errand<'a> {
         let mut patience = intent.note.patience.min(self.time_left()? / 4);
         let mut limit = self.time_left()? * 2 / 3;
         if self.progress.is_none() {
+            // With so few round trips, each that it waits is one less for the next rival.
+            if self.time_left()? < round_trip * KEPT_ROUND_TRIPS {
+                patience /= 2;
+            }
             limit = limit.min(self.time_left()?.saturating_sub(round_trip * KEPT_ROUND_TRIPS)).max(patience);
         }
         if self.is_slow {

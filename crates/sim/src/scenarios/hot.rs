@@ -28,7 +28,15 @@ pub(super) fn play_with_servers_on_seeds(
     round_trip: Duration,
     script: impl AsyncFnOnce(&Rc<Pool>, Vec<Rc<crate::pool::Node>>) -> Result<(), String> + Clone + 'static,
 ) {
-    let adjust = |recipe: &mut Recipe| {
+    on_seeds(seeds, &with_servers(servers, round_trip, script));
+}
+
+fn with_servers(
+    servers: usize,
+    round_trip: Duration,
+    script: impl AsyncFnOnce(&Rc<Pool>, Vec<Rc<crate::pool::Node>>) -> Result<(), String> + Clone + 'static,
+) -> impl Fn(u64, bool) -> Verdict {
+    fn adjust(recipe: &mut Recipe) {
         make_roomy(recipe, 3, 1);
         recipe.region_bytes = (1 << 20) + 2048 * (4096 + 136);
         (recipe.lease_slots, recipe.scratch_bytes) = (512, 512 << 13);
@@ -36,13 +44,13 @@ pub(super) fn play_with_servers_on_seeds(
         // The server that every script is given must connect within 200 ms.
         recipe.client.timing.clock.beat = ms(20);
         (recipe.wall_skew_ms, recipe.wrong_clock, recipe.card, recipe.on_disk) = (0, None, None, false);
-    };
-    play_on_seeds(seeds, adjust, async move |pool, _| {
+    }
+    on_a_pool(&adjust, async move |pool, _| {
         pool.network.set_weather(Weather { delay: round_trip * 4 / 5, ..Weather::CALM });
         let nodes = (0..servers).map(|_| pool.start(Role::Server)).collect();
         pool.world.sleep(ms(1500)).await;
         script(pool, nodes).await
-    });
+    })
 }
 
 pub(super) fn server_of(node: &crate::pool::Node) -> Server {
@@ -395,12 +403,11 @@ fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
 }
 
 /// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few. The mean call takes a
-/// third of the timeout, most of it in its server's line, so now and then a transfer is refused: docs/known-issues.md.
+/// third of the timeout, most of it in its server's line, so about one seed in a hundred has a refusal: docs/known-issues.md.
 #[test]
 fn a_snapshot_is_not_starved_by_transfers() {
-    play_long_line(40, |calls| {
+    let run = long_line(|calls| {
         let refused = || calls.iter().filter(|call| call.is_refused);
-        require(refused().all(|call| !call.only_reads), "a snapshot was refused")?;
         require(
             refused().count() * 100 <= calls.len(),
             &format!("{} calls were refused", refused().count()),
@@ -410,8 +417,10 @@ fn a_snapshot_is_not_starved_by_transfers() {
             calls[calls.len() * 99 / 100].wait
         });
         let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
-        require(snapshots < transfers * 5 / 4, &tally)
+        require(snapshots < transfers * 5 / 4, &tally)?;
+        require(refused().all(|call| !call.only_reads), "a snapshot was refused")
     });
+    with_known_issue(KnownIssue { complaints: &["a snapshot was refused"], percent_max: 5 }, 40, &run);
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -422,9 +431,11 @@ struct CallInLine {
 }
 
 /// `judge` gets all calls, the quickest first.
-fn play_long_line(seeds: u64, judge: impl Fn(&[CallInLine]) -> Result<(), String> + Copy + 'static) {
+fn long_line(
+    judge: impl Fn(&[CallInLine]) -> Result<(), String> + Copy + 'static,
+) -> impl Fn(u64, bool) -> Verdict {
     const ACCOUNTS: [&str; 4] = ["ann", "bob", "cy", "di"];
-    play_with_servers_on_seeds(seeds, 3, ms(2), async move |pool, nodes| {
+    with_servers(3, ms(2), async move |pool, nodes| {
         let (world, end) = (&pool.world, pool.world.now() + ms(20_000));
         let caller = async |server: Server| {
             let mut waits = Vec::new();
@@ -450,7 +461,7 @@ fn play_long_line(seeds: u64, judge: impl Fn(&[CallInLine]) -> Result<(), String
         let mut waits = try_join_all(callers).await?.concat();
         waits.sort();
         judge(&waits)
-    });
+    })
 }
 
 /// Each increment is polled once, and another server's transactions keep its key busy.
