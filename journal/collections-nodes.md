@@ -86,8 +86,21 @@ The cause was not the fetch. A void run ended its call, and the next began as a 
 
 **A transaction makes no claim.** With one, 8 servers that `join-across-tags` at 2 ms ended 74 calls and refused 3. Without, it was 125 and 1. The guess is that the claim holds up the tidying of the intents that its maker waits for.
 
+**That table had one seed, and flattered the choice.** On 40 seeds the script of the starved write still failed 6 times. These followed, each on top of the last:
+
+| change | the script fails |
+|---|---|
+| Readers make no claim. They had cut a lone writer from 169 calls to 107. A server that runs jobs always listens for claims, a claim is renewed, and a listing outlasts the line. | 3 of 24 |
+| A call that has fetched may add to a longer backlog. | 7 of 40 |
+| A wait for a job is no part of a call's age, and a server that runs jobs claims at its first miss. | 6 of 40 |
+| **A server's own batch does not sleep long for the claim of its own call,** which comes back to the queue behind it. That call runs before an install. | 0 of 40 |
+
+The first three were guesses, and the last came from a trace. Which of the three are needed beside it was not measured.
+
 **Left open.**
 
+- 35 servers at 7 ms have refusals on 9 seeds of 12, up to 43 of 535 calls, where a string has none. 28 servers have them on 6 seeds, and 20 servers one each on 4. In the one run that was cut short to see,
+  all came within 600 round trips of the filling. The guess is that the root is still large then, and its job's install stands in the same slow line. To let an install go first was not tried.
 - Transactions that race for one collection are still refused now and then: 4 of 192 calls, among 8 servers of 2 callers of which half were transactions. The same crowd on a string had 2 of 242.
 - One server with 3,000 callers at 2 ms ended 16,243 calls and refused 3,526. That is 5 calls for each round trip, where three servers of 256 callers reach 10. The guess is that all who wait for a job run again after each, mostly in vain.
 - One step adds at most 1 MiB to a collection, for that must fit in its root. Sidekiq's `push_bulk` sends 1,000 jobs at once by default, from memory, and so passes that with jobs above 1 KB. The refusal loses nothing.

@@ -186,7 +186,7 @@ impl Source for Watched<'_> {
 /// What one call keeps over all its runs.
 pub struct Desk {
     pub(crate) pins: Pins,
-    /// The call has given way to other servers for long enough, and may add to a longer backlog.
+    /// The call has fetched nodes, or has given way to other servers for long enough. So it may add to a longer backlog.
     pub(crate) is_pressed: Cell<bool>,
     /// Some run has opened a collection for a change.
     pub(crate) has_begun_change: Cell<bool>,

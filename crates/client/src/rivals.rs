@@ -72,7 +72,8 @@ impl Rivals {
             let turn_in = senior.waited().saturating_sub(self.waited(shared, batch, now));
             // But a put needs no turn once it is overtaken, or its condition is false. It looks out for that.
             let has_put = batch.iter().any(|call| matches!(call.needs, Needs::Nothing | Needs::Versions));
-            let turn_in = if has_put { Duration::ZERO } else { turn_in };
+            // The senior may also be a call of this server, which will come back to the queue behind this batch.
+            let turn_in = if has_put || shared.fetching.get() > 0 { Duration::ZERO } else { turn_in };
             // Nor may it sleep for long past the moment at which it would take the claim for one that was left behind.
             let turn_in = turn_in.min((senior.waited() / 2).saturating_sub(now - since));
             let longest = turn_in.max(context.round_trip.get() * STAND_BACK_ROUND_TRIPS);
@@ -121,7 +122,10 @@ impl Rivals {
         }
         let has_rivals = self.races > 0 || shared.hot.has_rivals(shared.context(), step.bucket);
         // A server that never loses knows of no rival, and may be the very one that starves them.
-        let listens = has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
+        // That holds most of all for one that runs a collection's jobs: a rival whose runs are void never makes it lose.
+        let runs_jobs =
+            || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
+        let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;

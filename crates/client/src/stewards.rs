@@ -32,6 +32,11 @@ pub struct Stewards {
 }
 
 impl Stewards {
+    /// Whether this server has a steward at `key`.
+    pub fn is_at_work(&self, key: &Bytes) -> bool {
+        self.offices.borrow().contains_key(key)
+    }
+
     /// Whether this server runs a job at `key`.
     pub fn has_job(&self, key: &Bytes) -> bool {
         self.offices.borrow().get(key).is_some_and(|office| office.job.get().is_some())

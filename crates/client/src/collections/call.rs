@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::{select, try_join_all};
-use layout::tag;
+use layout::{Bucket, tag};
 use replica::{Claim, Retry};
 use tree::Miss;
 
@@ -32,6 +32,8 @@ use crate::update::{LAPSED, Needs, Sequel, Update};
 
 /// A call gives way to the server that runs the jobs until so many of its runs have been void.
 const VOID_RUNS_BORNE: u32 = 2;
+/// A call renews its claim for up to this long, or for twice its wait so far. That is enough for a few paths without a cache.
+const FETCH_ROUND_TRIPS: u32 = 32;
 
 /// See [`Server::update`](crate::Server::update).
 pub async fn update<T: 'static>(
@@ -57,7 +59,7 @@ async fn run(
     change: AnyChange,
 ) -> Result<Box<dyn Any>, Error> {
     let hidden = Hidden { deadline: Some(deadline), ..Hidden::new(shared) };
-    let (desk, began) = (Desk::new(&shared.stock), shared.host().now());
+    let (desk, mut began) = (Desk::new(&shared.stock), shared.host().now());
     let mut void_runs = 0;
     loop {
         let (own_desk, own_change) = (desk.clone(), change.clone());
@@ -71,12 +73,19 @@ async fn run(
         if void_runs > VOID_RUNS_BORNE && press(&hidden, &desk, &setbacks) {
             continue;
         }
-        // A transaction's claim would also hold up the intents that it has to wait for. It keeps only its age.
-        let is_writer = desk.has_begun_change.get() && before.parts().len() == 1;
         let has_only_missed = setbacks.iter().all(|setback| matches!(setback, Setback::Miss(..)));
+        // If it had to wait for a job after this, that would take away what it has fetched.
+        desk.is_pressed.update(|is_pressed| is_pressed || has_only_missed);
+        let bucket = shared.node.map().locate(&keys[0]).0;
+        // It may be a reader, which needs no turn. But that does not come back, and its server neither races nor runs jobs.
+        let writes =
+            || shared.hot.has_rivals(shared.context(), bucket) || shared.stewards.is_at_work(&keys[0]);
+        let needs_turn = desk.has_begun_change.get() && (void_runs > 1 || writes());
+        // A transaction's claim would also hold up the intents that it has to wait for. It keeps only its age.
+        let may_claim = before.parts().len() == 1 && has_only_missed;
         let turn = async {
-            let _claim =
-                if is_writer && has_only_missed { keep_turn(shared, &keys[0], began).await } else { None };
+            let _fetching = shared.begin_fetch();
+            let _claim = if needs_turn && may_claim { keep_turn(shared, bucket, began).await } else { None };
             std::future::pending().await
         };
         let prepare = prepare(&hidden, &desk, setbacks, &before, &change);
@@ -84,6 +93,10 @@ async fn run(
             Box::pin(async { select(pin!(prepare), pin!(turn)).await.factor_first().0 }).await?
         {
             return Ok(answer);
+        }
+        // To wait for a job is not to stand in line. All who have would come back ahead of a call that is fetching.
+        if !has_only_missed {
+            began = shared.host().now();
         }
     }
 }
@@ -106,15 +119,25 @@ async fn prepare(
     Ok(None)
 }
 
-/// Claims the bucket of `key` for a call that `began` then. Writers that have waited for less stand back, and so do the installs
-/// of jobs. They soon pass over a claim that is not renewed, so a long fetch holds nobody up.
-async fn keep_turn(shared: &Shared, key: &Bytes, began: Time) -> Option<Claim> {
-    let claims = Retry::new(&shared.node, shared.node.map().locate(key).0, began).step().ask_claims()?;
-    claims.answered().await;
-    let waited = shared.host().now() - began;
-    let is_first = claims.found().is_none_or(|other| other.waited() <= waited);
-    // Most of it stays on, while the call makes its way back to the bucket.
-    is_first.then(|| claims.make(waited, waited * 3 / 4))
+/// Claims a bucket for a call that `began` then. Writers that have waited for less stand back, and so do the installs
+/// of jobs. They soon pass over a claim that is not renewed, and that ends in time. So a long fetch fails nobody else.
+async fn keep_turn(shared: &Shared, bucket: Bucket, began: Time) -> Option<Claim> {
+    let host = shared.host();
+    let longest = ((host.now() - began) * 2).max(shared.context().round_trip.get() * FETCH_ROUND_TRIPS);
+    let (until, mut own) = (host.now() + longest.min(shared.timeout / 4), None);
+    loop {
+        let claims = Retry::new(&shared.node, bucket, began).step().ask_claims()?;
+        claims.answered().await;
+        let waited = host.now() - began;
+        // Most of it stays on, while the call makes its way back to the bucket.
+        if claims.found().is_none_or(|other| other.waited() <= waited) {
+            own = Some(claims.make(waited, waited * 3 / 4));
+        }
+        if host.now() >= until {
+            return own;
+        }
+        host.sleep(shared.context().round_trip.get() * 2).await;
+    }
 }
 
 /// One write if the keys share a bucket, and otherwise one transaction. Its caller has `waited` before.

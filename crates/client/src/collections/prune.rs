@@ -196,7 +196,7 @@ async fn prune_live_site(
     seen: &[Seen],
 ) -> Vec<Result<Verdict, Error>> {
     let (root, pins) = (&collection.root, hidden.pins());
-    let has_dead_job = root.listing().is_some_and(|listing| steward::seems_dead(hidden, listing));
+    let has_dead_job = root.listing().is_some_and(|listing| steward::seems_dead(hidden, listing, false));
     if has_dead_job || root.wants_job(&hidden.sizes().shape) || collection.is_scattered(key) {
         steward::summon(&hidden.shared, key);
     }

@@ -32,8 +32,11 @@ fn patience(shared: &Shared) -> Duration {
     (shared.timeout / 4).min(Duration::from_millis(500)).max(shared.context().round_trip.get() * 32)
 }
 
-pub fn seems_dead(hidden: &Hidden, listing: Listing) -> bool {
-    Duration::from_millis(hidden.now_ms().abs_diff(listing.time)) > patience(&hidden.shared)
+/// A job's install stands in line with other writes, for up to a timeout, and cannot renew the listing meanwhile. So it gets that
+/// long too, unless calls wait for the job. Then there is no line.
+pub fn seems_dead(hidden: &Hidden, listing: Listing, is_awaited: bool) -> bool {
+    let in_line = if is_awaited { Duration::ZERO } else { hidden.shared.timeout };
+    Duration::from_millis(hidden.now_ms().abs_diff(listing.time)) > patience(&hidden.shared) + in_line
 }
 
 /// Sees to it that a steward looks at the root at `key`.
@@ -61,7 +64,6 @@ struct Turn {
     next: JobId,
     /// The site to add if the last is not in the key's hash slot.
     site: Site,
-    now_ms: u64,
     is_wanted: bool,
     is_awaited: bool,
 }
@@ -79,14 +81,14 @@ struct Turned {
 }
 
 impl Turn {
-    fn apply(&self, old: &Collection) -> (Option<Collection>, Turned) {
+    fn apply(&self, old: &Collection, now_ms: u64) -> (Option<Collection>, Turned) {
         let mut new = old.clone();
         let has_installed = self.install.is_some_and(|outcome| new.root.install(&outcome));
         self.strike_out.map(|job| new.root.strike_out(job));
         let (listing, mut job) = (new.root.listing(), None);
         if self.is_wanted && listing.is_none() {
             if self.is_awaited || new.has_work(&self.sizes) {
-                job = new.root.begin_job(self.next, self.now_ms);
+                job = new.root.begin_job(self.next, now_ms);
             }
             let lacks_site = new.sites.last().map_or(job.is_some(), |last| last.slot != self.site.slot);
             if lacks_site && new.sites.len() < SITES_MAX {
@@ -144,24 +146,29 @@ impl Steward {
     async fn turn(&mut self, watched: &mut Option<Listing>) -> Result<(), Error> {
         let (hidden, office) = (self.hidden.clone(), self.office.clone());
         let (stock, host) = (&hidden.shared.stock, hidden.shared.host());
-        let dead = watched.filter(|&listing| seems_dead(&hidden, listing)).map(|listing| listing.job);
+        let dead = watched
+            .filter(|&listing| seems_dead(&hidden, listing, office.is_awaited.get()))
+            .map(|listing| listing.job);
         let turn = Turn {
             sizes: hidden.sizes(),
             install: self.done.as_ref().map(|done| done.stored.outcome),
             strike_out: dead.or(office.job.get()),
             next: JobId(stock.new_id()),
             site: Site { id: stock.new_id(), slot: HashSlot::of(&self.key) },
-            now_ms: hidden.now_ms(),
             is_wanted: office.is_wanted.take(),
             is_awaited: office.is_awaited.take(),
         };
         let (next, was_wanted, was_awaited) = (turn.next, turn.is_wanted, turn.is_awaited);
-        let turned = hidden.amend(&self.key, move |old| turn.apply(old)).await.inspect_err(|&error| {
-            if error == Error::Unknown {
-                office.job.set(Some(next));
-                self.done.iter_mut().for_each(|done| done.is_in_doubt = true);
-            }
-        })?;
+        // The time is read as the turn runs, which may be after a long wait in line.
+        let clock = hidden.clone();
+        let turned = hidden.amend(&self.key, move |old| turn.apply(old, clock.now_ms())).await.inspect_err(
+            |&error| {
+                if error == Error::Unknown {
+                    office.job.set(Some(next));
+                    self.done.iter_mut().for_each(|done| done.is_in_doubt = true);
+                }
+            },
+        )?;
         office.job.set(turned.as_ref().and_then(|turned| turned.job.as_ref()).map(Job::id));
         office.failure.set(None);
         self.settle(turned.as_ref().is_some_and(|turned| turned.has_installed));
