@@ -82,7 +82,7 @@ The cause was not the fetch. A void run ended its call, and the next began as a 
 | no halts, its age, and a claim from its second void run | 582, 0, 243 | 12,193, 0, 566 | 29,978, 0, 211 |
 | **no halts, its age, and a claim while it fetches** | 593, 0, 241 | 12,870, 0, 338 | 31,256, 0, 228 |
 
-**Chosen:** the last, which alone leaves the slowest calls far from their deadline. The claim costs a quarter of the rate where three servers are saturated, for the bucket rests during a fetch. `halt.rs` is gone, and the script passes.
+**Chosen:** the last, which alone leaves the slowest calls far from their deadline. The claim costs a quarter of the rate where three servers are saturated, for the bucket rests during a fetch. `halt.rs` is gone.
 
 **A transaction makes no claim.** With one, 8 servers that `join-across-tags` at 2 ms ended 74 calls and refused 3. Without, it was 125 and 1. The guess is that the claim holds up the tidying of the intents that its maker waits for.
 
@@ -95,7 +95,7 @@ The cause was not the fetch. A void run ended its call, and the next began as a 
 | A wait for a job is no part of a call's age, and a server that runs jobs claims at its first miss. | 6 of 40 |
 | **A server's own batch does not sleep long for the claim of its own call,** which comes back to the queue behind it. That call runs before an install. | 0 of 40 |
 
-The first three were guesses, and the last came from a trace. Which of the three are needed beside it was not measured.
+With other luck it then failed on 1 of 12, so it is a known issue. The first three were guesses, and the last came from a trace. Which of the three are needed beside it was not measured.
 
 **Left open.**
 

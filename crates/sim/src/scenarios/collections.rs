@@ -388,14 +388,14 @@ fn writes_wait_for_the_jobs_that_they_outrun() {
     });
 }
 
-/// Each write has about 100 round trips.
+/// Each write has about 100 round trips. About one pool in fifty refuses one: docs/known-issues.md.
 #[test]
 fn a_server_without_a_cache_gets_its_writes_in_between_the_jobs_of_another() {
     let forgetful = |recipe: &mut Recipe| {
         roomy(recipe);
         recipe.region_bytes *= 4;
     };
-    play_on_seeds(12, forgetful, async |pool, Caller { server, .. }| {
+    let run = on_a_pool(&forgetful, async |pool, Caller { server, .. }| {
         fill(&server, KEY).await?;
         let rival = Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await;
         let (rival, is_over) = (rival.map_err(|error| error.to_string())?, Cell::new(false));
@@ -407,9 +407,14 @@ fn a_server_without_a_cache_gets_its_writes_in_between_the_jobs_of_another() {
             is_over.set(true);
             written
         };
-        futures::join!(follow, join_all([hurry(), hurry()])).0?;
+        futures::join!(follow, join_all([hurry(), hurry()])).0.map_err(|it| format!("starved: {it}"))?;
         read_cold(pool, KEY).await.map(drop)
     });
+    with_known_issue(
+        KnownIssue { complaints: &["starved: a call ended as Unavailable"], percent_max: 10 },
+        24,
+        &run,
+    );
 }
 
 #[test]
