@@ -29,6 +29,8 @@ The search never drew the pools that had the bug.
   each of its replicas must hold all that another had at that moment.
 - **Any disk.** The replica's ranges have all been finished by workers that had reached both other replicas since the box started. Or one mender has since read sound notes from more than half of the seats.
   Or all replicas of that box have been active under this boot, or an operator has vouched for the disk by `trust-disk`, `recover-map` or `restore`.
+- **Trust.** A map may mark a replica as trusted only if the word of `trust-disk` was on its box under that boot, the replica is a blank one, an operator has rewritten the map, or an election that counted a trusted disk skips maps.
+  The first version believed the mark itself. A review found that a mender which trusts a disk by mistake would then pass, where both earlier forms had asked for the operator's word.
 
 ## Why it is stricter than both
 

@@ -6,6 +6,8 @@
 //!   every caller is in sight, so a disk that its witnesses expose must hold all that another replica had when it came.
 //! - **On any disk that the box might have had,** since a mender cannot tell. The replica must have caught up beside both
 //!   others, or one mender must have read the notes of most of the box's witnesses under this boot.
+//!
+//! A map's mark of a trusted replica is an excuse, so an operator's word must stand behind it.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,6 +86,8 @@ pub struct ActivationAudit {
     cleared: RefCell<BTreeSet<u64>>,
     /// The maps that an operator has written. A series that begins in one takes its disk on that word.
     recovered: RefCell<BTreeSet<MapVersion>>,
+    /// The boots under which a mender has found the word that `trust-disk` leaves.
+    trusted: RefCell<BTreeSet<u64>>,
     /// By the boot of a disk that is exposed: what the other replicas had when a mender last found it.
     arrears: RefCell<BTreeMap<u64, BTreeMap<Bucket, Rank>>>,
 }
@@ -94,8 +98,8 @@ fn buckets(map: &Map, partition: PartitionId) -> impl Iterator<Item = Bucket> {
 
 impl ActivationAudit {
     pub fn new(auditor: Rc<Auditor>) -> ActivationAudit {
-        let (map, judged, reads, heard, cleared, recovered, arrears) = Default::default();
-        ActivationAudit { auditor, map, judged, reads, heard, cleared, recovered, arrears }
+        let (map, judged, reads, heard, cleared, recovered, trusted, arrears) = Default::default();
+        ActivationAudit { auditor, map, judged, reads, heard, cleared, recovered, trusted, arrears }
     }
 
     fn note_session(&self, model: &ModelBox) -> Option<()> {
@@ -187,7 +191,7 @@ impl ActivationAudit {
         };
         let is_proved = replica.is_incoming
             || self.cleared.borrow().contains(&replica.boot.0)
-            || model.word(Scratch::of(model.greeting()).trusted) != 0
+            || self.trusted.borrow().contains(&replica.boot.0)
             || others.filter(is_heard).count() == 2;
         is_proved.then_some(()).ok_or("that has neither caught up, nor had most of its notes read".into())
     }
@@ -219,6 +223,24 @@ impl ActivationAudit {
         Ok(())
     }
 
+    /// A blank replica is marked too, which takes a position that an operator has given up.
+    fn trusts_only_on_a_word(&self, old: &Map, new: &Map) -> Result<(), String> {
+        let is_unfounded = |replica: &ReplicaFacts| {
+            let mut before = old.replicas(replica.owner.partition).filter(|it| !it.is_incoming);
+            before.any(|it| it.has_site_of(replica) && it.owner == replica.owner && !it.is_trusted)
+                && !self.trusted.borrow().contains(&replica.boot.0)
+        };
+        // After `recover-map`, a mender marks what it finds no proof for. The first map is that of `init`.
+        let is_recovered = self.recovered.borrow().last() > Some(&MapVersion(1));
+        // So does the first map of an election that has counted a trusted disk, and skips the maps that it may have missed.
+        let has_word = |model: &Rc<ModelBox>| self.trusted.borrow().contains(&model.greeting().boot.0);
+        let skips_maps = new.version.0 > old.version.0 + 1 && self.auditor.boxes.iter().any(has_word);
+        let unfounded =
+            new.all_replicas().filter(|it| it.is_trusted && !is_recovered && !skips_maps).find(is_unfounded);
+        unfounded
+            .map_or(Ok(()), |it| Err(format!("trusts {}, for which no operator has vouched", it.address)))
+    }
+
     fn note_label(&self, access: &Access) -> Option<()> {
         let anatomy = self.auditor.anatomy(access.target);
         let new = anatomy.label_written_by(access)?.map;
@@ -226,6 +248,9 @@ impl ActivationAudit {
         if let Some(old) = anatomy.label().filter(|old| old.map.version.0 + 1 == new.version.0) {
             self.judged.borrow_mut().insert(new.ballot());
             self.auditor.report(access, self.judge(&old.map, &new));
+        }
+        if let Some(last) = self.map.borrow().as_ref().filter(|last| last.version < new.version) {
+            self.auditor.report(access, self.trusts_only_on_a_word(last, &new));
         }
         self.map.replace(Some(new));
         Some(())
@@ -251,6 +276,11 @@ impl Observer for ActivationAudit {
                 let (mender, witness) = (sender.name.clone(), target.address.clone());
                 let read = NoteRead { mender, witness, at: now, word: target.word(address) };
                 self.reads.borrow_mut().entry(address).or_default().push(read);
+            }
+            Verb::Read { .. }
+                if address == Scratch::of(target.greeting()).trusted && target.word(address) != 0 =>
+            {
+                self.trusted.borrow_mut().insert(target.greeting().boot.0);
             }
             Verb::Cas { .. } if place.is_menders_lease() => _ = self.note_session(target),
             Verb::Write { .. } if place == Place::Label => _ = self.note_label(access),
