@@ -265,6 +265,26 @@ fn a_box_that_was_copied_running_undoes_no_write_though_its_notes_are_lost() {
     });
 }
 
+/// docs/known-issues.md. With no mender, the future makes no map and turns no page, so its writes look like unfinished ones.
+#[test]
+#[should_panic(expected = "gets answer with")]
+fn a_box_that_was_copied_running_brings_back_no_write_without_a_mender_or_the_command() {
+    play_unaudited(4, four_partitions, async |pool, Caller { server, .. }| {
+        write_all(pool, &server, "copied").await?;
+        pool.world.sleep(ms(1000)).await;
+        kill_all(pool, Role::Mender);
+        let (images, model) = (copy(pool), &pool.network.boxes[2]);
+        write_all(pool, &server, "given up").await?;
+        let abandoned = image_of(model);
+        restore_but_for_the_third(pool, &images, true).await?;
+        all_are(pool, &server, "copied").await?;
+        roll_back(pool, model, abandoned);
+        restart(pool, &pool.network.boxes);
+        pool.world.sleep(ms(5000)).await;
+        none_but(&server, "copied").await
+    });
+}
+
 /// Each of the `restarts` of another box begins a generation that the restore gives up.
 fn bring_back_a_disk_that_was_copied_running(restarts: usize, last: &'static str, meanwhile: fn(&Pool)) {
     play_unaudited(4, four_partitions, async move |pool, Caller { server, .. }| {

@@ -110,6 +110,13 @@ fn few_increments_wait_for_a_combiner_that_is_cut_off() {
     play_stopped_combiner(Stop::CutOff, 4);
 }
 
+/// docs/known-issues.md. The promise itself, which the test above only keeps from getting worse.
+#[test]
+#[should_panic(expected = "another server's increment ended as Ok")]
+fn no_increment_waits_for_a_combiner_that_is_cut_off() {
+    play_stopped_combiner(Stop::CutOff, 0);
+}
+
 /// Any server sleeps, or its frames to one box or all are held up, for about as long as a post is left with it.
 #[test]
 fn an_increment_that_is_taken_back_is_made_once() {
