@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Geometry, Head, SLOT_BYTES, Tier};
 use protocol::{CatchUp, Covered, Passed, Replica, ReplicaSet};
-use replica::recover::{self, Progress};
+use replica::recover::{self, Finding, Progress};
 use replica::{Error, Fault, Node, Retry, Slots, Step};
 
 use crate::config::Config;
@@ -37,13 +37,6 @@ pub enum Stop {
     Behind,
     #[error(transparent)]
     Failed(#[from] Error),
-}
-
-/// What its slots say of one bucket.
-enum Finding {
-    Passed(Passed),
-    /// It needs a step of its own.
-    Lags,
 }
 
 /// The slots of a run of buckets, and what they say for each leg that is still wanted.
@@ -191,15 +184,20 @@ impl Walk<'_> {
         mut findings: Vec<Finding>,
     ) -> Result<Vec<Passed>, Stop> {
         let lagging = (0..).zip(&mut findings).filter_map(|(offset, finding)| {
-            let Finding::Lags = *finding else { return None };
+            let size = match *finding {
+                Finding::Passed(_) => return None,
+                Finding::MayLackNote => Size::default(),
+                Finding::Lags => size_of_bucket(&self.node.geometry, slots, offset),
+            };
             Some(async move {
-                self.pass(leg, first, slots, offset).await.map(|passed| *finding = Finding::Passed(passed))
+                let passed = self.pass(leg, first, (slots, offset), size).await;
+                passed.map(|passed| *finding = Finding::Passed(passed))
             })
         });
         lagging.collect::<FuturesUnordered<_>>().try_collect::<()>().await?;
         let proof = |finding| match finding {
             Finding::Passed(passed) => passed,
-            Finding::Lags => unreachable!("each has had its step"),
+            Finding::MayLackNote | Finding::Lags => unreachable!("each has had its step"),
         };
         Ok(findings.into_iter().map(proof).collect())
     }
@@ -224,10 +222,10 @@ impl Walk<'_> {
             let heard: Vec<_> = (0..count).map(|offset| slots.heard(step, offset)).collect();
             let judge = |leg: &Leg| {
                 let pass = |(offset, heard): (u32, &Option<_>)| {
-                    let heard = heard.as_ref()?;
+                    let Some(heard) = heard else { return Finding::Lags };
                     recover::pass_by_slots(step, &leg.task.catch_up, heard, &slots.notes(step, offset, heard))
                 };
-                (0..).zip(&heard).map(|it| pass(it).map_or(Finding::Lags, Finding::Passed)).collect()
+                (0..).zip(&heard).map(pass).collect()
             };
             let findings = self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect();
             Ok(Survey { slots, findings })
@@ -239,16 +237,22 @@ impl Walk<'_> {
     }
 
     /// Passes the bucket that is `offset` places after the `first` of some `slots`.
-    async fn pass(&self, leg: &Leg, first: u32, slots: &Slots, offset: u32) -> Result<Passed, Stop> {
+    async fn pass(
+        &self,
+        leg: &Leg,
+        first: u32,
+        (slots, offset): (&Slots, u32),
+        size: Size,
+    ) -> Result<Passed, Stop> {
         let bucket = Bucket { partition: leg.task.partition, index: first + offset };
         // The parent's step would have to bring the child, and could take neither the time nor the room for a large one.
         if let Some(child) = self.node.map().child(bucket) {
-            match Box::pin(self.pass_bucket(leg, child.index, None)).await {
+            match Box::pin(self.pass_bucket(leg, child.index, None, Size::default())).await {
                 Ok(_) | Err(Stop::Waits | Stop::Failed(Error::Corrupt)) => {}
                 Err(stop) => return Err(stop),
             }
         }
-        self.pass_bucket(leg, bucket.index, Some((slots, offset))).await
+        self.pass_bucket(leg, bucket.index, Some((slots, offset)), size).await
     }
 
     /// `surveyed` are its slots, if they have been read.
@@ -257,9 +261,8 @@ impl Walk<'_> {
         leg: &Leg,
         index: u32,
         surveyed: Option<(&Slots, u32)>,
+        Size { record_bytes, has_external }: Size,
     ) -> Result<Passed, Stop> {
-        let size = surveyed.map(|(slots, offset)| size_of_bucket(&self.node.geometry, slots, offset));
-        let Size { record_bytes, has_external } = size.unwrap_or_default();
         let surveyed = Cell::new(surveyed);
         // The window must have room for a guess that is generous. The cap is paid for the likely case: one more such value.
         let mut bytes = record_bytes + if has_external { EXTERNAL_BYTES_GUESS } else { 0 };

@@ -26,19 +26,29 @@ pub enum Progress {
     Waits,
 }
 
+/// What its slots say of one bucket.
+pub enum Finding {
+    Passed(Passed),
+    /// It needs a step for the notes, which copies no record.
+    MayLackNote,
+    /// It needs a step of its own.
+    Lags,
+}
+
 /// Passes a bucket on its slots alone, if it can.
 /// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
-pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: &Notes) -> Option<Passed> {
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: &Notes) -> Finding {
     let target = catch_up.target();
     // Only a move has its notes read with its slots.
     let may_inherit = match target {
         Replica::Incoming => heard.heirs_note(target, notes).is_some(),
         _ => heard.is_ahead_of_another(target),
     };
-    let are_in_order = heard.behind_its_note(notes).is_none() && !may_inherit;
+    let are_in_order = heard.behind_its_note(notes).is_none();
     match catch_up.need(&step.partition().membership, heard) {
-        Ok(Need::Nothing(passed)) if are_in_order => Some(passed),
-        _ => None,
+        Ok(Need::Nothing(_)) if are_in_order && may_inherit => Finding::MayLackNote,
+        Ok(Need::Nothing(passed)) if are_in_order => Finding::Passed(passed),
+        _ => Finding::Lags,
     }
 }
 
