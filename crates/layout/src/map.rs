@@ -6,7 +6,7 @@ use std::fmt;
 use fabric::{BootId, Greeting};
 use protocol::{Ballot, BoxId, BoxSet, CaughtUp, Group, Growth, Membership, PerReplica, Replica, ReplicaSet};
 use protocol::{Floor, Generation, History, Lineage, Term, Timeline, Voters, Witnesses};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::deed::Deed;
 use crate::geometry::{Array, Bucket, Fingerprint, Geometry, Owner, PartitionId, PoolId};
@@ -36,8 +36,6 @@ pub struct Map {
     pub timeline: Timeline,
     /// The boxes that only keep notes. They are no members: they have no label, and are never opened.
     pub witness_boxes: BTreeMap<BoxId, WitnessBox>,
-    /// Without any, the bytes of a map end before this field. So it must stay the last, here and in a label.
-    #[serde(skip_serializing_if = "Lineages::is_empty", deserialize_with = "unless_at_end")]
     pub lineages: Lineages,
 }
 
@@ -45,22 +43,8 @@ pub struct Map {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineages {
     pub(crate) known: BTreeMap<BoxId, Lineage>,
-    /// For those that lost maps may have let in: the highest floor of the map before these. The bytes may end before it too.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unless_at_end")]
+    /// For those that lost maps may have let in: the highest floor of the map before these.
     pub(crate) lost_from: BTreeMap<BoxId, Floor>,
-}
-
-impl Lineages {
-    fn is_empty(&self) -> bool {
-        self.known.is_empty() && self.lost_from.is_empty()
-    }
-}
-
-/// A checksum has covered the bytes, so only their end can be in the way.
-pub(crate) fn unless_at_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    bytes: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(bytes).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
