@@ -110,9 +110,8 @@ fn few_increments_wait_for_a_combiner_that_is_cut_off() {
     play_stopped_combiner(Stop::CutOff, 4);
 }
 
-/// docs/known-issues.md. The promise itself, which the test above only keeps from getting worse.
+/// With other dice this can meet the known issue above.
 #[test]
-#[should_panic(expected = "another server's increment ended as Ok")]
 fn no_increment_waits_for_a_combiner_that_is_cut_off() {
     play_stopped_combiner(Stop::CutOff, 0);
 }
