@@ -47,3 +47,11 @@ A counter for each lease, which nobody else raises, would end it too.
 The model found a second race, which a tick prevents as well. A writer has the primary's note choose its state, copies that to the second follower, and dies before it has secured anything. The primary goes back with its memory, and passes.
 Another writer then gets the same rank acknowledged on the first follower, and a get believes the second. The cure is to secure the primary between the choice and the copy, and both boxes between a view's promises and its first state.
 That is two more round trips than the check, for a third of the writes beside a dead box, and it would still leave the first race. So it waits for counters that secure in one.
+
+## What the quicker checks broke
+
+Two changes to the checks of a pair cost calls, as scripts and a seed showed.
+
+- The second follower's check began early, and its failure ended the commit. A full first follower then never got its last reserve, nor an incoming replica its copy. That check now decides nothing.
+- Each check waited for the witnesses beyond the half that is enough. Beside a box whose disk hung, three such waits took a put past a timeout of 40 ms (seed 2215). After one wait in vain, a witness without a lease counts as late for a while.
+- The figures beside a dead box in [commit-notes.md](commit-notes.md) are from before both changes.

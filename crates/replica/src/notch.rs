@@ -108,7 +108,8 @@ impl Passed {
     }
 
     /// Whether the box still passes. `link` may be the second connection of the same lease. Once half of the seats are
-    /// enough, it waits `for_the_rest`, which may have a note that these have missed.
+    /// enough, it waits `for_the_rest`, which may have a note that these have missed. It returns whether that wait
+    /// was in vain.
     ///
     /// The notch travels with the notes, so it may be behind one only because others have raised both since.
     pub async fn check_again(
@@ -118,7 +119,7 @@ impl Passed {
         (box_id, link): (BoxId, &Link),
         witnesses: &[Witness<'_>],
         for_the_rest: Duration,
-    ) -> Result<(), Failure> {
+    ) -> Result<bool, Failure> {
         let ((series, mut check), seen) = (begin_check(map, box_id, link), self.seen());
         let read_notch = || link.read(Series::NOTCH_ADDRESS, 8, Flush::No);
         let (early, mut notes) = (read_notch(), ask_notes(series, witnesses, Flush::No));
@@ -135,9 +136,11 @@ impl Passed {
             check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
         }
         check.is_enough().then_some(()).ok_or(Failure::Witnesses)?;
+        let was_in_vain = !for_the_rest.is_zero() && until.is_some_and(|until| host.now() >= until);
         let passes =
             |word: Result<u64, Broken>| check.confirms(word.ok().and_then(|it| series.notch(it)), seen);
-        (passes(early.word().await) || passes(read_notch().word().await)).then_some(()).ok_or(Failure::Box)
+        let has_passed = passes(early.word().await) || passes(read_notch().word().await);
+        has_passed.then_some(was_in_vain).ok_or(Failure::Box)
     }
 
     /// Makes every image from before this call fail its check. `in_reach` are some of `witnesses`.

@@ -41,6 +41,8 @@ pub(crate) struct Standing {
     pub next_round: RefCell<Option<Round>>,
     /// The same for a check.
     pub next_check: RefCell<Option<Round>>,
+    /// A check has waited in vain for a witness. Until then, those that have no lease to show it count as late.
+    pub witness_late_until: Cell<fabric::Time>,
     /// Held by the check that is under way.
     pub checking: futures::lock::Mutex<()>,
     /// A round has ended, or its steps should look at the time.

@@ -151,15 +151,19 @@ impl Node {
         let reader = |(witness, link)| (witness, era.lease(witness).map_or(link, |lease| lease.reader()));
         let (target, links) =
             ((lease.box_id, lease.reader()), Vec::from_iter(borrow(&links).into_iter().map(reader)));
-        let is_late = |it: &Witness| era.lease(it.0).is_some_and(|lease| !lease.is_prompt());
+        let (host, late_until) = (&*self.context.host, &lease.standing.witness_late_until);
+        let was_late = host.now() < late_until.get();
+        let is_late = |it: &Witness| era.lease(it.0).map_or(was_late, |lease| !lease.is_prompt());
         let rest = if links.iter().any(is_late) { Duration::ZERO } else { self.context.suspect_after() };
-        let host = &*self.context.host;
         let outcome = host.timeout(limit, passed.check_again(host, &era.map, target, &links, rest)).await?;
         if outcome == Err(Failure::Box) {
             lease.standing.forget_pass();
             lease.ended.raise();
         }
-        outcome.ok()
+        if outcome.ok()? {
+            late_until.set(host.now() + self.context.timing.hang_up_after);
+        }
+        Some(())
     }
 
     async fn secure(&self, lease: &Lease) -> Option<()> {
