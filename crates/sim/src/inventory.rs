@@ -44,7 +44,7 @@ pub fn note_inventory(pool: &Pool) {
     }
 }
 
-/// The buckets that have a replica which is behind or quarantined. It is an error if there is none, or if one of
+/// The bucket of each replica which is behind or quarantined. It is an error if there is none, or if one of
 /// those replicas is on a box that has room for its copy.
 pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
     let map = pool.map().ok_or("no box shows a map")?;
@@ -74,7 +74,6 @@ pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
             starved.push(bucket);
         }
     }
-    starved.dedup();
     if starved.is_empty() { Err("no replica lacks room".into()) } else { Ok(starved) }
 }
 
@@ -101,22 +100,5 @@ fn lacks_room_for_copy(anatomy: Anatomy, own: Option<&State>, latest: &State) ->
 /// Space that somebody holds, or that no sweep has freed yet, must not pass for a lack of room.
 fn is_swept(anatomy: Anatomy) -> bool {
     let free_bytes: u64 = anatomy.segments().map(Segment::free_bytes).sum();
-    anatomy.live_bytes() + quarantined_bytes(anatomy) + free_bytes == anatomy.plan.capacity_bytes()
-}
-
-/// What a quarantined head pointed to is kept until the repair.
-fn quarantined_bytes(anatomy: Anatomy) -> u64 {
-    let geometry = &anatomy.plan.geometry;
-    let quarantined = anatomy.slots().filter(|&(_, slot)| anatomy.is_quarantined(anatomy.model.word(slot)));
-    let readable = quarantined.filter_map(|(bucket, slot)| {
-        Some((
-            bucket,
-            anatomy
-                .model
-                .peek(slot, layout::SLOT_BYTES, layout::Slot::from_bytes)
-                .readable_head(geometry, bucket)?,
-        ))
-    });
-    let extents = readable.flat_map(|(bucket, head)| anatomy.reach(bucket, head));
-    extents.map(|extent| u64::from(extent.bytes)).sum()
+    anatomy.live_bytes() + free_bytes == anatomy.plan.capacity_bytes()
 }
