@@ -244,6 +244,11 @@ pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
     if dice.one_in(3) {
         outgrow_index(&mut recipe);
     }
+    // Half of those make too few nodes for that, so a short search would see no doubling.
+    if (seed / ONE_IN).is_multiple_of(4) {
+        outgrow_index(&mut recipe);
+        recipe.mender.occupied_share_max = 0.03;
+    }
     Pool::new(world, recipe)
 }
 
