@@ -43,6 +43,8 @@ pub struct Leader<'a> {
     pub damaged: RefCell<BTreeSet<Bucket>>,
     /// When a replica last did not fit on each box.
     pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
+    /// The boxes that have no free array, because they must keep some that the map no longer names.
+    pub without_array: RefCell<BTreeSet<BoxId>>,
     /// Since when each box has given its slots too late for a step, while other replicas wait for them.
     pub slow_since: RefCell<BTreeMap<BoxId, Time>>,
     /// Replicas that cannot catch up for now: see [`protocol::Need::Wait`].
@@ -77,6 +79,7 @@ impl<'a> Leader<'a> {
             node,
             damaged,
             overflowed,
+            without_array: RefCell::default(),
             slow_since: RefCell::default(),
             waiting,
             caught_up,

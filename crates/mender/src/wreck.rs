@@ -16,6 +16,18 @@ pub fn can_judge(step: &Step) -> bool {
     (step.group().active() & step.reachable()).len() == 3
 }
 
+/// Whether the partition has given one replica up and has no other yet, and one of the two that are left is damaged here.
+/// Nothing that is away can then bring a quorum back.
+pub async fn has_lost_two(step: &Step) -> Result<bool, Fault> {
+    let members = step.group().members();
+    if members.len() != 2 {
+        return Ok(false);
+    }
+    step.insist_on(members);
+    step.hear_all().await;
+    Ok(!step.heard().damaged().is_empty())
+}
+
 pub struct Wreck {
     /// The highest state whose record can be read, and the replica that has it. `None` if no write has left one.
     pub highest: Option<(Replica, State)>,
