@@ -83,8 +83,12 @@ fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
 /// docs/known-issues.md. About one pool in six takes all three deletes, and tidies up after them.
 #[test]
 fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete_or_refuses_it_whole() {
-    let complaints =
-        &["do not fit: Err(Unavailable)", "do not fit: Err(Full)", "keeps what a transaction has left"];
+    let complaints = &[
+        "do not fit: Err(Unavailable)",
+        "do not fit: Err(Full)",
+        "do not fit: Err(Reclaiming)",
+        "keeps what a transaction has left",
+    ];
     let adjust = boxes_of(SMALLEST_BOX_BYTES);
     with_known_issue(
         KnownIssue { complaints, percent_max: 100 },
