@@ -24,6 +24,18 @@ pub enum Wrong {
     /// Two conditional writes won on one version.
     WonTwice,
     Miscounted,
+    /// The stock, the buyers and the orders disagree on how much was sold.
+    Unbalanced,
+}
+
+/// What is read back after the last stage, in this order.
+#[derive(Clone, Copy, Debug)]
+pub enum Audit {
+    Counter,
+    Stock,
+    Buyer,
+    Order,
+    Totals,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,8 +65,8 @@ pub trait Actor: 'static {
 
     async fn perform(&self, operation: &Operation) -> Result<(), Miss>;
 
-    /// Checks that a counter adds up, after the last stage.
-    async fn audit(&self, counter: u64) -> Result<(), Miss>;
+    /// Reads back and checks the counter, buyer or order of that `number`, or the stock.
+    async fn audit(&self, audit: Audit, number: u64) -> Result<(), Miss>;
 
     fn counts(&self) -> Counts;
 }

@@ -12,6 +12,7 @@ use clap::value_parser;
 use crate::workload::{Mix, Popularity, Workload};
 
 pub const PARTS_MAX: u64 = 1024;
+const USUAL_LATENESS: Duration = Duration::from_millis(3);
 
 const TARGET: &str = "Target (default: a pool of its own, removed afterwards)";
 const OWN: &str = "Its own pool";
@@ -181,10 +182,19 @@ pub struct OwnPool {
     /// One more flag for the gateways, such as --gateway-flag=--cache-mib=64
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     pub gateway_flag: Vec<String>,
-    /// Kill or freeze one box, or kill one gateway, so long after the first phase begins, and bring it back so
-    /// much later
-    #[arg(long, value_name = "kill|freeze|kill-gateway@SECONDS[+SECONDS]", conflicts_with = "goodput")]
+    /// Kill or freeze one box, make it 3 ms late (or as in late:5ms@2), or kill one gateway, so long after the
+    /// first phase begins, and bring it back so much later
+    #[arg(long, value_name = "kill|freeze|late|kill-gateway@SECONDS[+SECONDS]", conflicts_with = "goodput")]
     pub fault: Option<Fault>,
+    /// Stop each box for this share of the time, in bursts of 0.2 to 10 ms, as a busy host does
+    #[arg(long, value_name = "PERCENT", conflicts_with = "fault")]
+    pub steal: Option<f64>,
+}
+
+impl OwnPool {
+    pub fn makes_a_box_late(&self) -> bool {
+        self.fault.is_some_and(|fault| matches!(fault.harm, Harm::Late(_)))
+    }
 }
 
 impl Args {
@@ -221,9 +231,21 @@ impl Args {
         workload.validate()?;
         let parts = self.part.map_or(1, |part| part.count);
         ensure!(workload.servers as u64 >= parts, "{parts} parts need at least as many servers");
-        let seconds: f64 = workload.phases.iter().map(|phase| phase.seconds).sum();
+        ensure!(
+            !workload.has(|mix| mix.purchase) || !self.ceiling && self.etcd.is_empty(),
+            "purchases cannot run with --ceiling or --etcd"
+        );
+        let seconds = workload.seconds();
         let in_time = |fault: Fault| (fault.at + fault.lasts.unwrap_or_default()).as_secs_f64() < seconds;
         ensure!(self.own.fault.is_none_or(in_time), "--fault must fall within the run's {seconds} seconds");
+        ensure!(
+            self.own.steal.is_none_or(|percent| (0.01..=20.0).contains(&percent)),
+            "--steal must be from 0.01 to 20"
+        );
+        ensure!(
+            self.own.ppool.is_none() || !self.own.makes_a_box_late(),
+            "--fault late needs this binary's boxes; leave out --ppool"
+        );
         let for_gateways = self.own.ppool.is_some()
             || self.own.gateway_order.is_some()
             || self.own.fault.is_some_and(|fault| fault.role == "gateway");
@@ -306,10 +328,17 @@ impl FromStr for Limit {
 }
 
 #[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Kill,
+    Freeze,
+    Late(Duration),
+}
+
+#[derive(Clone, Copy, Debug)]
 pub struct Fault {
     /// The first node with this role is the victim.
     pub role: &'static str,
-    pub kills: bool,
+    pub harm: Harm,
     pub at: Duration,
     pub lasts: Option<Duration>,
 }
@@ -318,15 +347,23 @@ impl FromStr for Fault {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Fault> {
-        let (role, kills, times) = match text.split_once('@') {
-            Some(("kill", times)) => ("box", true, times),
-            Some(("freeze", times)) => ("box", false, times),
-            Some(("kill-gateway", times)) => ("gateway", true, times),
-            _ => bail!("write it as kill@5, freeze@5+2 or kill-gateway@5"),
+        const FORM: &str = "write it as kill@5, freeze@5+2, late@5, late:10ms@5 or kill-gateway@5";
+        let (name, times) = text.split_once('@').context(FORM)?;
+        let (role, harm) = match name {
+            "kill" => ("box", Harm::Kill),
+            "freeze" => ("box", Harm::Freeze),
+            "late" => ("box", Harm::Late(USUAL_LATENESS)),
+            "kill-gateway" => ("gateway", Harm::Kill),
+            _ => {
+                let ms = name.strip_prefix("late:").and_then(|rest| rest.strip_suffix("ms")).context(FORM)?;
+                let ms: f64 = ms.parse().context(FORM)?;
+                ensure!((0.001..=60_000.0).contains(&ms), "a box can be 0.001 to 60000 ms late");
+                ("box", Harm::Late(Duration::from_secs_f64(ms / 1e3)))
+            }
         };
         let seconds = |text: &str| Ok::<_, Self::Err>(Duration::try_from_secs_f32(text.parse()?)?);
         let (at, lasts) = times.split_once('+').map_or((times, None), |(at, lasts)| (at, Some(lasts)));
-        Ok(Fault { role, kills, at: seconds(at)?, lasts: lasts.map(seconds).transpose()? })
+        Ok(Fault { role, harm, at: seconds(at)?, lasts: lasts.map(seconds).transpose()? })
     }
 }
 

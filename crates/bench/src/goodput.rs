@@ -27,10 +27,20 @@ pub fn search(
     let mut probe = |rate: f64, seconds: f64| {
         let mut report =
             run(Phase { rate: rate.round(), seconds, depth: phase.depth.max(1), ..phase.clone() })?;
-        let PhaseReport { rate, ops_per_s, read, write, errors, .. } = report;
+        let PhaseReport { rate, ops_per_s, read, write, errors, host_stolen_percent, .. } = report;
         let held = read.p99_us <= limit.read_us && write.p99_us <= limit.write_us;
         let error_kinds = report.error_kinds.clone();
-        search.probes.push(Probe { rate, seconds, ops_per_s, read, write, errors, error_kinds, held });
+        search.probes.push(Probe {
+            rate,
+            seconds,
+            ops_per_s,
+            read,
+            write,
+            errors,
+            error_kinds,
+            host_stolen_percent,
+            held,
+        });
         if let Some(earlier) = &last {
             report.add_findings(&earlier.findings);
         }

@@ -46,7 +46,9 @@ impl Needs {
             let gone = phase.expiring_share() * (1.0 - stay_s / phase.seconds).max(0.0);
             inserted += count(mix.insert) * (1.0 - gone);
             inserted_bytes += count(mix.insert) * (1.0 - gone) * bytes;
-            counters = all.min(counters + count(mix.incr));
+            inserted += count(mix.purchase);
+            inserted_bytes += count(mix.purchase) * bytes;
+            counters = all.min(counters + count(mix.incr + mix.purchase));
             needs.end_bytes = present * mean_bytes + inserted_bytes + counters * record(8);
             needs.peak_bytes = needs.peak_bytes.max(needs.end_bytes);
             let written =

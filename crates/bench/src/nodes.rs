@@ -49,10 +49,28 @@ pub struct Used {
     pub waiting_s: f64,
 }
 
+/// The time of all the machine's cores since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Ticks {
+    all: u64,
+    /// A core of a virtual machine had work, and the host ran something else.
+    stolen: u64,
+}
+
+impl Ticks {
+    /// From /proc/stat. The columns after the stolen time count guests a second time.
+    fn parse(stat: &str) -> Ticks {
+        let columns =
+            Vec::from_iter(stat.split_whitespace().skip(1).take(8).map_while(|word| word.parse().ok()));
+        Ticks { all: columns.iter().sum(), stolen: columns.get(7).copied().unwrap_or(0) }
+    }
+}
+
 /// The latest readings, by pid. A process or thread that has ended keeps its last.
 #[derive(Clone, Default)]
 pub struct Usage {
     processes: BTreeMap<u32, Process>,
+    machine: Ticks,
     /// Where pinned threads note how long they have polled in vain.
     pub poll_reports: Option<PathBuf>,
 }
@@ -63,6 +81,7 @@ impl Usage {
     }
 
     pub fn refresh(&mut self) {
+        self.machine = Ticks::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
         for (pid, process) in &mut self.processes {
             for task in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
                 let id = task.file_name().to_string_lossy().into_owned();
@@ -81,6 +100,12 @@ impl Usage {
             process.peak_rss_bytes = process.peak_rss_bytes.max(bytes("VmHWM:"));
             process.peak_heap_bytes = process.peak_heap_bytes.max(bytes("RssAnon:"));
         }
+    }
+
+    /// The share of the machine's time that its host has taken since `earlier`.
+    pub fn stolen_since(&self, earlier: &Usage) -> f64 {
+        let (now, before) = (self.machine, earlier.machine);
+        now.stolen.saturating_sub(before.stolen) as f64 / now.all.saturating_sub(before.all).max(1) as f64
     }
 
     /// What each role has used since `earlier`.
@@ -126,4 +151,12 @@ impl Usage {
 fn seconds_in(path: &Path) -> Vec<f64> {
     let text = std::fs::read_to_string(path).unwrap_or_default();
     text.split_whitespace().filter_map(|word| word.parse::<f64>().ok()).map(|ns| ns / 1e9).collect()
+}
+
+#[test]
+fn stolen_time_is_a_share_of_all_time() {
+    let at = |stat| Usage { machine: Ticks::parse(stat), ..Usage::default() };
+    let before = at("cpu  100 0 50 800 0 0 0 50 40 0\ncpu0 1 2 3");
+    assert_eq!(at("cpu  150 0 50 848 0 0 0 52 90 0\ncpu0 1 2 3").stolen_since(&before), 0.02);
+    assert_eq!(at("").stolen_since(&at("")), 0.0);
 }

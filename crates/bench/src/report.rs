@@ -13,6 +13,8 @@ use crate::store::{Counts, Failure};
 use crate::tally::{Findings, LATE_US, Percentiles, Second, Tally};
 use crate::workload::Phase;
 
+const QUIET_HOST_PERCENT: f64 = 0.2;
+
 /// A point on the curve of latency against load.
 #[derive(Serialize)]
 pub struct Probe {
@@ -24,6 +26,7 @@ pub struct Probe {
     pub write: Percentiles,
     pub errors: u64,
     pub error_kinds: BTreeMap<Failure, u64>,
+    pub host_stolen_percent: f64,
     pub held: bool,
 }
 
@@ -98,6 +101,11 @@ pub struct PhaseReport {
     pub longest_stall_ms: f64,
     /// The call that ended it, and when.
     pub longest_stall_end: Option<String>,
+    /// What the machine's host took of its cores' time.
+    pub host_stolen_percent: f64,
+    /// What `--steal` took of each box's time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub boxes_stolen_percent: Option<f64>,
     pub server_ops_min: u64,
     pub server_ops_max: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -195,6 +203,8 @@ impl PhaseReport {
             last_unreached_s: tally.last_unreached_ns.map(|at_ns| at_ns as f64 / 1e9),
             longest_stall_ms: rounded(tally.longest_stall.length_ns as f64 / 1e6),
             longest_stall_end: tally.longest_stall.end.map(|(at_ns, operation)| operation.describe(at_ns)),
+            host_stolen_percent: rounded(100.0 * after.stolen_since(before)),
+            boxes_stolen_percent: None,
             server_ops_min: tally.done_by_server.iter().copied().min().unwrap_or(0),
             server_ops_max: tally.done_by_server.iter().copied().max().unwrap_or(0),
             exchanges_per_op: count("exchanges").map(|exchanges| rounded(exchanges / done)),
@@ -273,6 +283,12 @@ impl fmt::Display for PhaseReport {
             let worst = latency(self.worst_second_reached_p99_us);
             writeln!(out, "  worst  second's p99 {worst}, without the calls to a node that was gone")?;
         }
+        write!(out, "  stolen {:.2}% by the host", self.host_stolen_percent)?;
+        self.boxes_stolen_percent
+            .iter()
+            .try_for_each(|percent| write!(out, ", {percent:.2}% from the boxes"))?;
+        let is_noisy = self.host_stolen_percent > QUIET_HOST_PERCENT;
+        writeln!(out, "{}", if is_noisy { "; on so busy a host a p99 says little" } else { "" })?;
         writeln!(out, "  role     us an op  busy cores  busiest thread  threads waiting for a core")?;
         for (name, RoleReport { cpu_us_per_op, busy_cores, busiest_thread, waiting_threads }) in &self.roles {
             let figures = format!("{cpu_us_per_op:9.2}{busy_cores:12.2}{busiest_thread:16.2}");
@@ -321,8 +337,8 @@ impl fmt::Display for Report {
             let verdict = if probe.held { "held" } else { "late" };
             writeln!(
                 out,
-                "probe {:>9} ops/s, p99 read {read:>9}, write {write:>9}: {verdict}",
-                probe.ops_per_s
+                "probe {:>9} ops/s, p99 read {read:>9}, write {write:>9}, {:.2}% stolen: {verdict}",
+                probe.ops_per_s, probe.host_stolen_percent
             )?;
         }
         for (phase, number) in self.phases.iter().zip(1..) {

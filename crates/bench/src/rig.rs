@@ -6,8 +6,10 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use membox::Medium;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -40,15 +42,19 @@ pub struct Rig {
     allowed: Vec<usize>,
     /// Whether nodes are going to die on purpose.
     is_quiet: bool,
+    may_be_late: bool,
 }
 
 impl Rig {
     pub fn start(args: &Args, workload: &Workload, layout: &Layout, allowed: &[usize]) -> Result<Rig> {
         let options = &args.own;
-        let in_memory = options.dir.is_none() && Path::new(TMPFS).is_dir();
-        let parent =
-            options.dir.clone().unwrap_or(if in_memory { TMPFS.into() } else { std::env::temp_dir() });
+        let parent = options.dir.clone().unwrap_or(if Path::new(TMPFS).is_dir() {
+            TMPFS.into()
+        } else {
+            std::env::temp_dir()
+        });
         std::fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
+        let in_memory = Medium::in_directory(&parent)? == Medium::Memory;
         let space = rustix::fs::statvfs(&parent)?;
         let mut needs = Needs::of(workload, allowed.len());
         needs.keys *= options.index_factor;
@@ -68,6 +74,7 @@ impl Rig {
             layout: layout.clone(),
             allowed: allowed.to_vec(),
             is_quiet: args.ceiling || options.fault.is_some(),
+            may_be_late: options.makes_a_box_late(),
         };
         let mut flags = vec![format!("--keys={}", needs.keys as u64)];
         flags.extend(options.tls.then(|| "--tls".into()));
@@ -168,6 +175,7 @@ impl Rig {
     fn spawn(&mut self, command: &mut Command) -> Result<&mut Child> {
         let mut janitor = self.janitor.lock().expect("not poisoned");
         command.env(fabric::tcp::POLL_REPORT_VARIABLE, &self.dir);
+        command.envs(self.may_be_late.then_some((membox::LATENESS_VARIABLE, &self.dir)));
         if std::env::var_os("PPOOL_LOG").is_none() {
             command.env("PPOOL_LOG", if self.is_quiet { "error" } else { "warn" });
         }
@@ -182,6 +190,10 @@ impl Rig {
 
     pub fn with_role(&self, role: &str) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn make_late(&self, node: &Node, lateness: Duration) -> Result<()> {
+        Ok(std::fs::write(membox::lateness_file(&self.dir, node.pid), lateness.as_micros().to_string())?)
     }
 
     /// Starts the first node of its role again, and returns its pid.

@@ -2,20 +2,20 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::process::Signal;
 
-use crate::args::Fault;
-use crate::clock::unix_ms;
+use crate::args::{Fault, Harm};
+use crate::clock::{sleep_until, unix_ms};
 use crate::crew::Crew;
 use crate::driver::Plan;
 use crate::nodes::Usage;
-use crate::report::{Event, PhaseReport, PoolState};
+use crate::report::{Event, PhaseReport, PoolState, rounded};
 use crate::rig::{self, Rig};
+use crate::steal::Thief;
 use crate::workload::Phase;
 
 /// Time for the threads to get ready.
@@ -39,6 +39,7 @@ pub struct Session {
     /// The pool whose state is sampled each second.
     pub sampled: Option<PathBuf>,
     pub fault: Option<Fault>,
+    pub thief: Option<Thief>,
     pub events: Vec<Event>,
 }
 
@@ -49,16 +50,28 @@ impl Session {
         let pending = self.crew.run(Plan { start, start_unix_ms, phases: phases.to_vec() });
         let sampled = self.sampled.clone();
         let program = &self.rig.as_ref().map_or_else(std::env::current_exe, |rig| Ok(rig.program.clone()))?;
-        let (readings, states) = std::thread::scope(|scope| {
+        let boxes = Vec::from_iter(self.rig.iter().flat_map(|rig| rig.with_role("box").cloned()));
+        let (readings, states, stolen) = std::thread::scope(|scope| {
+            let thieves = Vec::from_iter(boxes.iter().filter_map(|node| {
+                let thief = self.thief.as_mut()?.another();
+                Some(scope.spawn(move || thief.steal(node, phases, start)))
+            }));
             let sampler =
                 sampled.as_ref().map(|pool| scope.spawn(move || sample(program, pool, phases, start)));
             let readings = self.watch(phases, start);
-            (readings, sampler.map(|sampler| sampler.join().expect("the sampler panicked")))
+            let stolen = thieves.into_iter().map(|thief| thief.join().expect("a thief panicked"));
+            let stolen = stolen.collect::<Result<Vec<_>>>();
+            (readings, sampler.map(|sampler| sampler.join().expect("the sampler panicked")), stolen)
         });
-        let (tallies, readings) = (pending.wait()?, readings?);
+        let (tallies, readings, stolen) = (pending.wait()?, readings?, stolen?);
         let report =
             |(index, phase)| PhaseReport::new(phase, &tallies[index], &readings[index], &readings[index + 1]);
         let mut reports: Vec<_> = phases.iter().enumerate().map(report).collect();
+        for (index, report) in reports.iter_mut().enumerate().filter(|_| !stolen.is_empty()) {
+            let stolen_s = stolen.iter().map(|of_box| of_box[index]).sum::<Duration>().as_secs_f64();
+            report.boxes_stolen_percent =
+                Some(rounded(100.0 * stolen_s / stolen.len() as f64 / report.seconds));
+        }
         let seconds = reports.iter_mut().flat_map(|report| &mut report.series);
         seconds.zip(states.unwrap_or_default()).for_each(|(second, state)| second.pool = state);
         Ok(reports)
@@ -100,21 +113,19 @@ impl Session {
     fn inject(&mut self) -> Result<(&'static str, &'static str)> {
         let (rig, fault) = self.rig.as_mut().zip(self.fault).context("a fault needs a pool of its own")?;
         let victim = rig.with_role(fault.role).next().context("the pool has no such node")?.clone();
-        let what = match (fault.kills, self.events.is_empty()) {
-            (true, true) => rig::signal(&victim, Signal::KILL).map(|()| "killed"),
-            (false, true) => rig::signal(&victim, Signal::STOP).map(|()| "frozen"),
-            (false, false) => rig::signal(&victim, Signal::CONT).map(|()| "resumed"),
-            (true, false) => {
+        let what = match (fault.harm, self.events.is_empty()) {
+            (Harm::Kill, true) => rig::signal(&victim, Signal::KILL).map(|()| "killed"),
+            (Harm::Freeze, true) => rig::signal(&victim, Signal::STOP).map(|()| "frozen"),
+            (Harm::Freeze, false) => rig::signal(&victim, Signal::CONT).map(|()| "resumed"),
+            (Harm::Late(lateness), true) => rig.make_late(&victim, lateness).map(|()| "made late"),
+            (Harm::Late(_), false) => rig.make_late(&victim, Duration::ZERO).map(|()| "made punctual"),
+            (Harm::Kill, false) => {
                 self.usage.watch(fault.role, rig.restart(&victim)?);
                 Ok("restarted")
             }
         };
         Ok((fault.role, what?))
     }
-}
-
-fn sleep_until(at: Instant) {
-    sleep(at.saturating_duration_since(Instant::now()));
 }
 
 /// The pool's state in the middle of each second. One that cannot be had in time is left out.

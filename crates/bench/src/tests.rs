@@ -17,7 +17,7 @@ use crate::crew::{Crew, each};
 use crate::driver::Setup;
 use crate::report::PhaseReport;
 use crate::session::{LEAD, Session};
-use crate::store::{Failure, Found, Store};
+use crate::store::{Failure, Found, Purchase, Receipt, Store};
 use crate::tally::LATE_US;
 use crate::workload::tests::SAMPLE;
 use crate::workload::{Mix, Phase, Popularity, Workload};
@@ -30,6 +30,8 @@ enum Habit {
     Flaky,
     /// Honest too: each call takes 20 ms.
     Slow,
+    /// Honest too: a write waits for 150 ms before it applies, and its time to live runs from then.
+    AppliesLate,
     ReturnsOld,
     Tears,
     ReturnsNeighbour,
@@ -39,6 +41,11 @@ enum Habit {
     ChecksBeforeLocking,
     DropsIncrements,
     RepeatsIncrements,
+    LosesOrders,
+    /// It leaves out the order or the buyer, and says that the outcome is unknown.
+    HalvesPurchases {
+        keeps_order: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -56,7 +63,7 @@ struct Memory {
     versions: Arc<AtomicU64>,
 }
 
-/// What a write makes of the entry that it finds: nothing, or a value or its removal.
+/// What a write makes of the entry that it finds: nothing, or a value with its time to live, or its removal.
 type Change = Option<Option<(Bytes, Option<u64>)>>;
 
 impl Memory {
@@ -88,7 +95,8 @@ impl Memory {
         let changed = change(old.as_ref());
         let (version, previous) = (self.versions.fetch_add(1, Ordering::Relaxed), old.map(|old| old.value));
         match changed.clone()? {
-            Some((value, expires_at_ms)) => {
+            Some((value, ttl_ms)) => {
+                let expires_at_ms = ttl_ms.map(|ttl_ms| unix_ms() + ttl_ms);
                 entries.insert(key, Entry { value, version, expires_at_ms, previous })
             }
             None => entries.remove(&key),
@@ -110,6 +118,9 @@ impl Memory {
                 applies.then(|| this.apply(key, change));
             });
             return Err(failure);
+        }
+        if self.habit == Habit::AppliesLate {
+            tokio::time::sleep(Duration::from_millis(150)).await;
         }
         let changed = self.apply(key, change);
         self.travel().await;
@@ -136,22 +147,22 @@ impl Store for Memory {
         Ok(entry.map(|entry| Found { value: entry.value, version: Some(entry.version) }))
     }
 
-    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure> {
-        self.write(key, move |_| Some(Some((value.clone(), expires_at_ms)))).await.map(drop)
+    async fn put(&self, key: Bytes, value: Bytes, ttl_ms: Option<u64>) -> Result<(), Failure> {
+        self.write(key, move |_| Some(Some((value.clone(), ttl_ms)))).await.map(drop)
     }
 
     async fn put_if(
         &self,
         key: Bytes,
         value: Bytes,
-        expiry: Option<u64>,
+        ttl_ms: Option<u64>,
         seen: Option<&Found>,
     ) -> Result<bool, Failure> {
         let version = seen.and_then(|seen| seen.version);
         let holds = move |entry: Option<&Entry>| entry.map(|entry| entry.version) == version;
         let held = self.habit == Habit::ChecksBeforeLocking && holds(self.read(&key).as_ref());
         let change =
-            move |entry: Option<&Entry>| (held || holds(entry)).then(|| Some((value.clone(), expiry)));
+            move |entry: Option<&Entry>| (held || holds(entry)).then(|| Some((value.clone(), ttl_ms)));
         Ok(self.write(key, change).await?.is_some())
     }
 
@@ -160,10 +171,6 @@ impl Store for Memory {
     }
 
     async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure> {
-        let number = |value: &Bytes| Found { value: value.clone(), version: None }.number().unwrap();
-        let add_one = move |entry: Option<&Entry>| {
-            Some(Some((entry.map_or(1, |entry| number(&entry.value) + 1).to_string().into(), None)))
-        };
         if self.lies(Habit::RepeatsIncrements) {
             self.apply(key.clone(), add_one);
         }
@@ -172,6 +179,42 @@ impl Store for Memory {
             if dropped { add_one(self.read(&key).as_ref()) } else { self.write(key, add_one).await? };
         Ok(changed.flatten().map(|(value, _)| number(&value)))
     }
+
+    async fn purchase(&self, purchase: Purchase) -> Result<Option<Receipt>, Failure> {
+        self.travel().await;
+        let is_flaky = || self.habit == Habit::Flaky && random_bool(0.02);
+        if is_flaky() {
+            return Err(if random_bool(0.5) { Failure::Unknown } else { Failure::Unavailable });
+        }
+        let count = |key: &Bytes| number(&self.apply(key.clone(), add_one).flatten().unwrap().0);
+        let order = || self.apply(purchase.order.clone(), |_| Some(Some((purchase.value.clone(), None))));
+        if self.lies(Habit::RepeatsIncrements) {
+            count(&purchase.stock);
+        }
+        let sold = count(&purchase.stock);
+        if let Habit::HalvesPurchases { keeps_order } = self.habit {
+            if keeps_order {
+                order();
+            } else {
+                count(&purchase.buyer);
+            }
+            return Err(Failure::Unknown);
+        }
+        if !self.lies(Habit::LosesOrders) {
+            order();
+        }
+        let receipt = Receipt { sold, bought: count(&purchase.buyer) };
+        self.travel().await;
+        if is_flaky() { Err(Failure::Unknown) } else { Ok(Some(receipt)) }
+    }
+}
+
+fn number(value: &Bytes) -> u64 {
+    Found { value: value.clone(), version: None }.number().unwrap()
+}
+
+fn add_one(entry: Option<&Entry>) -> Change {
+    Some(Some((entry.map_or(1, |entry| number(&entry.value) + 1).to_string().into(), None)))
 }
 
 fn run_part(memory: &Memory, workload: &Workload, run: u64, part: Part) -> Vec<PhaseReport> {
@@ -183,7 +226,7 @@ fn run_part(memory: &Memory, workload: &Workload, run: u64, part: Part) -> Vec<P
         each(servers, async |server| Ok(Checked::new(memory.clone(), checker.clone(), server))).await
     });
     let (rig, usage, sampled, fault, events) = Default::default();
-    let mut session = Session { crew: crew.unwrap(), rig, usage, sampled, fault, events };
+    let mut session = Session { crew: crew.unwrap(), rig, usage, sampled, fault, thief: None, events };
     session.crew.preload(ProgressBar::hidden()).unwrap();
     let mut reports = session.run(phases, Instant::now() + LEAD).unwrap();
     reports[0].add_findings(&session.crew.audit(ProgressBar::hidden()).unwrap());
@@ -280,6 +323,28 @@ fn notices_a_refused_write_that_applied() {
 fn notices_a_value_that_outlives_its_expiry() {
     let workload = workload(|phase| (phase.ttl_share, phase.seconds) = (Some(1.0), 1.0));
     assert_eq!(Vec::from_iter(run(Habit::NeverExpires, &workload)[0].wrong_kinds.keys()), [&Wrong::Expired]);
+}
+
+#[test]
+fn a_time_to_live_that_starts_late_raises_no_alarm() {
+    let mut workload = workload(|phase| {
+        (phase.ttl_s, phase.ttl_share, phase.seconds) = (Some((0.02, 0.03)), Some(1.0), 1.0);
+        (phase.mix, phase.value_bytes) = (Mix { get: 20.0, ..gets_and_puts() }, vec![(64, 1.0)]);
+    });
+    workload.keys = 4;
+    assert_eq!(run(Habit::AppliesLate, &workload)[0].findings.examples, [""; 0]);
+}
+
+#[test]
+fn notices_purchases_that_do_not_add_up() {
+    let noticed = |habit| noticed(habit, Mix { purchase: 1.0, ..Mix::default() }, 64);
+    assert_eq!(noticed(Habit::Honest), [].into());
+    assert_eq!(noticed(Habit::Flaky), [].into());
+    assert_eq!(noticed(Habit::RepeatsIncrements), [Wrong::Miscounted, Wrong::Unbalanced].into());
+    assert_eq!(noticed(Habit::LosesOrders), [Wrong::FalseAbsent, Wrong::Unbalanced].into());
+    for keeps_order in [false, true] {
+        assert_eq!(noticed(Habit::HalvesPurchases { keeps_order }), [Wrong::Unbalanced].into());
+    }
 }
 
 #[test]

@@ -57,6 +57,7 @@ pub struct Mix {
     pub insert: f64,
     pub cas: f64,
     pub incr: f64,
+    pub purchase: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -98,6 +99,21 @@ impl Workload {
             phase.validate(self).with_context(|| format!("in phase {number}"))?;
         }
         Ok(())
+    }
+
+    /// Whether any phase gives `weight` to something.
+    pub fn has(&self, weight: impl Fn(&Mix) -> f64) -> bool {
+        self.phases.iter().any(|phase| weight(&phase.mix) > 0.0)
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+
+    /// Whether most writes of some phase can lapse before the run ends.
+    pub fn lapses_much(&self) -> bool {
+        let lapses = |phase: &Phase| phase.ttl_s.is_some_and(|(shortest, _)| shortest < self.seconds());
+        self.phases.iter().any(|phase| phase.expiring_share() >= 0.5 && lapses(phase))
     }
 
     /// The keys present at the start: the last ones, which `latest` takes for the newest.
@@ -156,8 +172,8 @@ impl Phase {
 }
 
 impl Mix {
-    pub fn weights(&self) -> [f64; 6] {
-        [self.get, self.put, self.delete, self.insert, self.cas, self.incr]
+    pub fn weights(&self) -> [f64; 7] {
+        [self.get, self.put, self.delete, self.insert, self.cas, self.incr, self.purchase]
     }
 
     pub fn share(&self, weight: f64) -> f64 {

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::busy_poll::BusyPoll;
+use crate::lateness;
 use crate::memory::Memory;
 
 /// How long a refused connection is kept open, so that the server can read why.
@@ -60,7 +61,8 @@ impl Worker {
 
     /// Nothing more is read until the replies are sent, so a peer that does not read only stalls itself.
     async fn serve(&self, accepted: Accepted) -> io::Result<Infallible> {
-        let Connection { mut stream, mut signer, mut verifier } = accepted.attach()?;
+        let Connection { stream, mut signer, mut verifier } = accepted.attach()?;
+        let mut stream = lateness::if_asked(stream);
         let mut inbox = Inbox::default();
         loop {
             let frames = poll_fn(|context| inbox.poll_receive(&mut *stream, context)).await?;

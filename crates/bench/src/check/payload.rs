@@ -50,6 +50,7 @@ pub struct Header {
     pub turn: Turn,
     /// The process that wrote it.
     pub author: u64,
+    /// The earliest time at which it can expire.
     pub expires_at_ms: Option<u64>,
 }
 

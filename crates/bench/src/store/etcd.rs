@@ -6,8 +6,7 @@ use prost::Message;
 use tonic::client::Grpc;
 use tonic::transport::Channel;
 
-use super::{Failure, Found, Store, TIMEOUT};
-use crate::clock::unix_ms;
+use super::{Failure, Found, Purchase, Receipt, Store, TIMEOUT};
 
 const INCREMENT_TRIES_MAX: usize = 100;
 const COMPARE_MOD_REVISION: i32 = 2;
@@ -130,9 +129,9 @@ impl Etcd {
     }
 
     /// A key expires with its lease, so an expiring put costs two calls.
-    async fn request(&self, key: Bytes, value: Bytes, expiry_ms: Option<u64>) -> Result<PutRequest, Failure> {
-        let Some(expiry_ms) = expiry_ms else { return Ok(PutRequest { key, value, lease: 0 }) };
-        let request = LeaseGrantRequest { ttl_s: expiry_ms.saturating_sub(unix_ms()) / 1000 + 1 };
+    async fn request(&self, key: Bytes, value: Bytes, ttl_ms: Option<u64>) -> Result<PutRequest, Failure> {
+        let Some(ttl_ms) = ttl_ms else { return Ok(PutRequest { key, value, lease: 0 }) };
+        let request = LeaseGrantRequest { ttl_s: ttl_ms.div_ceil(1000) };
         let granted: LeaseGrantResponse = self.call("/etcdserverpb.Lease/LeaseGrant", request).await?;
         Ok(PutRequest { key, value, lease: granted.id })
     }
@@ -147,21 +146,21 @@ impl Store for Etcd {
         Ok(range.kvs.pop().map(|entry| Found { value: entry.value, version: Some(entry.mod_revision) }))
     }
 
-    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure> {
-        self.call("/etcdserverpb.KV/Put", self.request(key, value, expires_at_ms).await?).await
+    async fn put(&self, key: Bytes, value: Bytes, ttl_ms: Option<u64>) -> Result<(), Failure> {
+        self.call("/etcdserverpb.KV/Put", self.request(key, value, ttl_ms).await?).await
     }
 
     async fn put_if(
         &self,
         key: Bytes,
         value: Bytes,
-        expires_at_ms: Option<u64>,
+        ttl_ms: Option<u64>,
         seen: Option<&Found>,
     ) -> Result<bool, Failure> {
         // An absent key has revision 0.
         let mod_revision = seen.map_or(Some(0), |seen| seen.version);
         let compare = Compare { target: COMPARE_MOD_REVISION, key: key.clone(), mod_revision };
-        let success = RequestOp { put: self.request(key, value, expires_at_ms).await? };
+        let success = RequestOp { put: self.request(key, value, ttl_ms).await? };
         let response: TxnResponse =
             self.call("/etcdserverpb.KV/Txn", TxnRequest { compare, success }).await?;
         Ok(response.succeeded)
@@ -180,5 +179,9 @@ impl Store for Etcd {
             }
         }
         Err(Failure::Busy)
+    }
+
+    async fn purchase(&self, _: Purchase) -> Result<Option<Receipt>, Failure> {
+        unreachable!("the arguments were checked")
     }
 }

@@ -60,23 +60,41 @@ impl Found {
     }
 }
 
+/// The most that the stock may sell, and that one buyer may buy. Each purchase checks both.
+const SALES_MAX: u64 = 1 << 40;
+
+/// The keys of a purchase, which share no tag, and the value of its order.
+pub struct Purchase {
+    pub stock: Bytes,
+    pub buyer: Bytes,
+    pub order: Bytes,
+    pub value: Bytes,
+}
+
+/// The counts in the stock key and in the buyer's, after a purchase.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub sold: u64,
+    pub bought: u64,
+}
+
 /// One server's connections to a store. Every call ends in bounded time.
 pub trait Store: 'static {
-    /// Whether a key is absent from its deadline on, and not merely soon after.
+    /// Whether a key is absent once its time to live is over, and not merely soon after.
     const EXPIRES_ON_TIME: bool = true;
     /// Whether one server's calls run in the order made, so that its writes wait for each other.
     const KEEPS_ORDER: bool = false;
 
     async fn get(&self, key: &[u8]) -> Result<Option<Found>, Failure>;
 
-    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure>;
+    async fn put(&self, key: Bytes, value: Bytes, ttl_ms: Option<u64>) -> Result<(), Failure>;
 
     /// Puts if the key is still as `seen`, and tells whether it was.
     async fn put_if(
         &self,
         key: Bytes,
         value: Bytes,
-        expires_at_ms: Option<u64>,
+        ttl_ms: Option<u64>,
         seen: Option<&Found>,
     ) -> Result<bool, Failure>;
 
@@ -84,6 +102,9 @@ pub trait Store: 'static {
 
     /// Adds one. `None` if the key holds no count.
     async fn increment(&self, key: Bytes) -> Result<Option<u64>, Failure>;
+
+    /// Adds one to both counts and writes the order, atomically. `None` if a count allows no more.
+    async fn purchase(&self, purchase: Purchase) -> Result<Option<Receipt>, Failure>;
 
     fn counts(&self) -> Counts {
         Counts::new()

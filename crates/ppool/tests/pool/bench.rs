@@ -38,13 +38,24 @@ const WORKLOAD: &str = r#"
     value_bytes = [[100, 1]]
 "#;
 
+/// The first phase, with one kind of operation.
+fn only(kind: &str) -> String {
+    let first = WORKLOAD.rsplit_once("[[phase]]").unwrap().0;
+    let others = first.lines().filter(|line| !line.trim().starts_with("mix"));
+    format!("{}\nmix = {{ {kind} = 1 }}", Vec::from_iter(others).join("\n"))
+}
+
 /// A directory with the workload, and room for a pool.
 struct Bench(TempDir);
 
 impl Bench {
     fn new() -> Bench {
+        Bench::of(WORKLOAD)
+    }
+
+    fn of(workload: &str) -> Bench {
         let directory = scratch();
-        fs::write(directory.path().join("workload.toml"), WORKLOAD).unwrap();
+        fs::write(directory.path().join("workload.toml"), workload).unwrap();
         Bench(directory)
     }
 
@@ -146,6 +157,42 @@ fn keeps_out_of_gateways_that_have_keys() {
 }
 
 #[test]
+fn purchases_add_up_while_a_box_is_killed_and_comes_back() {
+    let bench = Bench::of(&only("purchase"));
+    for route in ["--gateways=0", "--gateways=1"] {
+        report(&mut bench.on_own_pool(&[
+            route,
+            "--gateway-threads=1",
+            "--seconds=2",
+            "--fault=kill@0.5+0.4",
+        ]));
+    }
+}
+
+#[test]
+fn answers_stay_right_while_a_box_is_late() {
+    let report = report(&mut Bench::new().on_own_pool(&["--fault=late@0.3+0.4"]));
+    assert_eq!([&report["events"][0]["what"], &report["events"][1]["what"]], ["made late", "made punctual"]);
+}
+
+#[test]
+fn so_they_do_while_all_boxes_lose_time() {
+    let phase = &report(&mut Bench::new().on_own_pool(&["--steal=20"]))["phases"][0];
+    assert!(phase["boxes_stolen_percent"].as_f64().unwrap() > 0.0, "{phase}");
+    assert!(phase["host_stolen_percent"].is_number(), "{phase}");
+}
+
+#[test]
+fn a_directory_in_memory_gets_regions_that_are_faulted_in() {
+    let (bench, directory) = (Bench::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut command = bench.command(&["--seconds=600", "--rate=100", "--box-size=32M", "--dir"]);
+    let _running = Process(command.arg(directory.path()).stdout(Stdio::null()).spawn().unwrap());
+    let pool = || Some(fs::read_dir(&directory).unwrap().next()?.unwrap().path());
+    eventually("six nodes run", || pool().is_some_and(|pool| pids(&pool).len() == 6));
+    assert!(fs::read_to_string(pool().unwrap().join("nodes.json")).unwrap().contains("--populate"));
+}
+
+#[test]
 fn leaves_nothing_behind_when_it_is_interrupted_or_killed() {
     let bench = Bench::new();
     for ending in [Signal::INT, Signal::KILL] {
@@ -164,4 +211,7 @@ fn refuses_what_it_cannot_run() {
     refuses(&mut bench.command(&["--phase=3"]), "from 1 to 2");
     refuses(&mut bench.command(&["--box-size=900T"]), "the pool needs");
     refuses(&mut bench.command(&["--fault=kill@9"]), "within the run");
+    refuses(&mut bench.command(&["--steal=50"]), "from 0.01 to 20");
+    refuses(&mut bench.command(&["--fault=late:3@0.5"]), "late:10ms@5");
+    refuses(&mut Bench::of(&only("purchase")).command(&["--ceiling"]), "purchases cannot run");
 }

@@ -110,8 +110,13 @@ impl Cluster {
         Ok(Rc::new(cluster))
     }
 
-    pub async fn call(self: &Rc<Self>, access: Access, words: &[&[u8]]) -> Result<Reply, Failure> {
-        let mut node = self.route(slot(words[1]), access);
+    pub async fn call(
+        self: &Rc<Self>,
+        access: Access,
+        key: &[u8],
+        words: &[&[u8]],
+    ) -> Result<Reply, Failure> {
+        let mut node = self.route(slot(key), access);
         let mut is_asked = false;
         for _ in 0..REDIRECTS_MAX {
             let connection = node.connection(access);

@@ -6,6 +6,7 @@ mod connection;
 mod node;
 mod wire;
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use anyhow::{Result, bail};
@@ -17,8 +18,10 @@ use node::{Access, Node};
 pub use node::{Options, Writes};
 use wire::Reply;
 
-use super::{Counts, Failure, Found, Store};
+use super::{Counts, Failure, Found, Purchase, Receipt, SALES_MAX, Store};
 use crate::keys::mix;
+
+const PURCHASE: &[u8] = include_bytes!("purchase.lua");
 
 /// Which of several addresses gets a call.
 #[derive(Clone, Copy)]
@@ -34,6 +37,7 @@ pub enum Routing {
 pub struct Redis {
     route: Route,
     float_increments: bool,
+    purchase_digest: OnceCell<Bytes>,
 }
 
 enum Route {
@@ -61,28 +65,38 @@ impl Redis {
             }
             Routing::Cluster => Route::Cluster(Cluster::connect(&nearest_first[0], options, server).await?),
         };
-        Ok(Redis { route, float_increments: options.float_increments })
+        Ok(Redis { route, float_increments: options.float_increments, purchase_digest: OnceCell::new() })
     }
 
     /// Sends a command whose second word is its key.
     async fn call(&self, access: Access, words: &[&[u8]]) -> Result<Reply, Failure> {
-        let reply = match &self.route {
-            Route::Shards(shards) => shard(shards, words[1]).connection(access).call(words).await?,
-            Route::Cluster(cluster) => cluster.call(access, words).await?,
-        };
-        let Reply::Error(text) = reply else { return Ok(reply) };
-        Err(match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
-            b"UNAVAILABLE" | b"LOADING" | b"CLUSTERDOWN" | b"TRYAGAIN" => Failure::Unavailable,
-            b"OOM" => Failure::Full,
-            b"CORRUPT" => Failure::Corrupt,
-            b"UNKNOWN" => Failure::Unknown,
-            _ => Failure::Other,
-        })
+        unless_error(self.send(access, words[1], words).await?)
     }
 
-    async fn set(&self, words: &[&[u8]], expires_at_ms: Option<u64>) -> Result<bool, Failure> {
-        let reply = match expires_at_ms.map(|at_ms| at_ms.to_string()) {
-            Some(at_ms) => self.call(Access::Write, &[words, &[b"PXAT", at_ms.as_bytes()]].concat()).await,
+    /// Sends a command to the node that serves `key`.
+    async fn send(&self, access: Access, key: &[u8], words: &[&[u8]]) -> Result<Reply, Failure> {
+        match &self.route {
+            Route::Shards(shards) => shard(shards, key).connection(access).call(words).await,
+            Route::Cluster(cluster) => cluster.call(access, key, words).await,
+        }
+    }
+
+    /// Loads the script the first time.
+    async fn purchase_digest(&self, stock: &[u8]) -> Result<&Bytes, Failure> {
+        if let Some(digest) = self.purchase_digest.get() {
+            return Ok(digest);
+        }
+        // However this fails, the purchase has not been sent.
+        match self.send(Access::Write, stock, &[b"SCRIPT", b"LOAD", PURCHASE]).await {
+            Ok(Reply::Bulk(digest)) => Ok(self.purchase_digest.get_or_init(|| digest)),
+            Err(failure) if failure.is_of_connection() => Err(Failure::Unreachable),
+            _ => Err(Failure::Unavailable),
+        }
+    }
+
+    async fn set(&self, words: &[&[u8]], ttl_ms: Option<u64>) -> Result<bool, Failure> {
+        let reply = match ttl_ms.map(|ttl_ms| ttl_ms.to_string()) {
+            Some(ttl_ms) => self.call(Access::Write, &[words, &[b"PX", ttl_ms.as_bytes()]].concat()).await,
             None => self.call(Access::Write, words).await,
         };
         match reply? {
@@ -119,6 +133,17 @@ pub async fn has_keys(addresses: &[String], is_cluster: bool) -> Result<bool> {
     Ok(false)
 }
 
+fn unless_error(reply: Reply) -> Result<Reply, Failure> {
+    let Reply::Error(text) = reply else { return Ok(reply) };
+    Err(match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
+        b"UNAVAILABLE" | b"LOADING" | b"CLUSTERDOWN" | b"TRYAGAIN" => Failure::Unavailable,
+        b"OOM" => Failure::Full,
+        b"CORRUPT" => Failure::Corrupt,
+        b"UNKNOWN" => Failure::Unknown,
+        _ => Failure::Other,
+    })
+}
+
 fn shard<'a>(shards: &'a [Node], key: &[u8]) -> &'a Node {
     let hash = key.iter().take(16).fold(0, |hash: u64, &byte| hash.rotate_left(7) ^ u64::from(byte));
     &shards[mix(hash) as usize % shards.len()]
@@ -135,20 +160,20 @@ impl Store for Redis {
         }
     }
 
-    async fn put(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<(), Failure> {
-        self.set(&[b"SET", &key, &value], expires_at_ms).await?.then_some(()).ok_or(Failure::Other)
+    async fn put(&self, key: Bytes, value: Bytes, ttl_ms: Option<u64>) -> Result<(), Failure> {
+        self.set(&[b"SET", &key, &value], ttl_ms).await?.then_some(()).ok_or(Failure::Other)
     }
 
     async fn put_if(
         &self,
         key: Bytes,
         value: Bytes,
-        expires_at_ms: Option<u64>,
+        ttl_ms: Option<u64>,
         seen: Option<&Found>,
     ) -> Result<bool, Failure> {
         match seen {
-            Some(seen) => self.set(&[b"SET", &key, &value, b"IFEQ", &seen.value], expires_at_ms).await,
-            None => self.set(&[b"SET", &key, &value, b"NX"], expires_at_ms).await,
+            Some(seen) => self.set(&[b"SET", &key, &value, b"IFEQ", &seen.value], ttl_ms).await,
+            None => self.set(&[b"SET", &key, &value, b"NX"], ttl_ms).await,
         }
     }
 
@@ -162,6 +187,33 @@ impl Store for Redis {
         match self.call(Access::Write, words).await? {
             Reply::Bulk(value) => Ok(Found { value, version: None }.number()),
             Reply::Integer(count) => Ok(count.try_into().ok()),
+            _ => Err(Failure::Other),
+        }
+    }
+
+    async fn purchase(&self, purchase: Purchase) -> Result<Option<Receipt>, Failure> {
+        let Purchase { stock, buyer, order, value } = &purchase;
+        let (digest, most) = (self.purchase_digest(stock).await?, SALES_MAX.to_string());
+        let run = async |command: &[u8], script: &[u8]| {
+            self.send(
+                Access::Write,
+                stock,
+                &[command, script, b"3", stock, buyer, order, most.as_bytes(), value],
+            )
+            .await
+        };
+        let reply = match run(b"EVALSHA", digest).await? {
+            Reply::Error(text) if text.starts_with(b"NOSCRIPT") => run(b"EVAL", PURCHASE).await?,
+            reply => reply,
+        };
+        match unless_error(reply)? {
+            Reply::Nil => Ok(None),
+            Reply::Array(counts) => match counts[..] {
+                [Reply::Integer(sold), Reply::Integer(bought)] => {
+                    Ok(Some(Receipt { sold: sold as u64, bought: bought as u64 }))
+                }
+                _ => Err(Failure::Other),
+            },
             _ => Err(Failure::Other),
         }
     }
