@@ -42,9 +42,15 @@ Two cases have no copy, and there a step does wait until the third is out:
 Two later finds changed these rules. A search found that a damaged primary's note may have chosen a state which was never copied, so only what it has secured counts there.
 A tester had a medium lose the note at a restart, and the slot afterwards. So every catch-up now hands the note down, and not only a move.
 
-**What is left** is the mender's own patience. It believes a restarted replica once the third box has been too slow for a session, or for a step during 3 s, and such a box is not out.
-A medium that has lost slot and note at that restart then costs the write. The tester showed it with a third box that took 200 ms for each request after a power loss, and 300 ms otherwise.
-To wait for that box means to catch up at its pace, against the promise that a slow third delays the keys by 3 s. A way out that has not been tried is to believe the replica, but withhold its refilled notes until it has been compared, and to open the slow box for reading.
+A third case was the mender's own patience. It believes a restarted replica once the third box has been too slow for a session, or for a step during 3 s, and such a box is not out.
+A medium that had lost slot and note at that restart then cost the write: 200 of 200 gets were stale beside a third box that took 200 ms for each request.
+
+| option | cost |
+|---|---|
+| Never do without a box that answers | The replica catches up at that box's pace, and a step that outlasts its limit never hears it. Keys stay closed. |
+| Believe the replica, but withhold its refilled notes | Every call then waits for the slow box. And after a power loss that box is closed, so servers take it for out, and wait for nothing. |
+| Quarantine the slots that its notes expose | If the slow box has restarted too, no two replicas can repair the bucket, and it needs a salvage. |
+| **Read its notes in bulk, and give the restarted replica each secured seq that the other two lack** | Chosen. It needs no session and no map, so a slow box adds a few of its round trips. Only a bucket that has lost a write waits for it. A silent box delays the belief by the mender's patience. |
 
 ## Empty states
 

@@ -47,6 +47,8 @@ pub struct Leader<'a> {
     pub without_array: RefCell<BTreeSet<BoxId>>,
     /// Since when each box has given its slots too late for a step, while other replicas wait for them.
     pub slow_since: RefCell<BTreeMap<BoxId, Time>>,
+    /// In which generation each partition's third box has been [asked for its notes](crate::third_notes).
+    pub thirds_asked: RefCell<BTreeMap<PartitionId, Generation>>,
     /// Replicas that cannot catch up for now: see [`protocol::Need::Wait`].
     pub waiting: RefCell<BTreeSet<Target>>,
     /// Replicas whose ranges have all been finished.
@@ -81,6 +83,7 @@ impl<'a> Leader<'a> {
             overflowed,
             without_array: RefCell::default(),
             slow_since: RefCell::default(),
+            thirds_asked: RefCell::default(),
             waiting,
             caught_up,
             handovers: RefCell::default(),

@@ -70,6 +70,7 @@ mod stand_in;
 mod surpass;
 mod tally;
 mod tasks;
+mod third_notes;
 mod tick;
 mod vet;
 mod wall;
@@ -239,6 +240,7 @@ impl Mender {
             activate::run(leader).boxed_local(),
             handover::run(leader).boxed_local(),
             slow::run(leader).boxed_local(),
+            third_notes::run(leader).boxed_local(),
             tick::run(leader).boxed_local(),
             tally::run(leader).boxed_local(),
             refill::run(leader).boxed_local(),

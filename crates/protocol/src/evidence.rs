@@ -67,6 +67,13 @@ impl Notes {
         })
     }
 
+    /// What two replicas must [inherit](Note::inheriting) before they do without a `third`, whose note they will not read.
+    pub fn lacking(&self, third: Note) -> Option<Note> {
+        let Note { secured_seq, .. } = third;
+        (secured_seq > 0 && self.each().all(|note| note.secured_seq < secured_seq))
+            .then_some(Note { secured_seq, ..Note::default() })
+    }
+
     /// The highest view that they have promised.
     pub fn promised(&self) -> View {
         self.each().map(|note| note.height.promised).max().unwrap_or_default()

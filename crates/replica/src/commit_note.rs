@@ -73,7 +73,12 @@ pub(crate) async fn promise(step: &Step, replicas: ReplicaSet, view: View, base:
 pub(crate) async fn hand_down(step: &Step, heir: Replica) -> Result<(), Fault> {
     let Some(secured) = step.heard().heirs_note(heir, &seen(step)) else { return Ok(()) };
     let top = step.judge(Heard::top).unwrap_or_default();
-    change(step, heir.into(), top, |note| Ok(note.inheriting(secured))).await.map(drop)
+    inherit(step, heir.into(), top, secured).await
+}
+
+/// Has the notes of `heirs` say as much as another replica's `secured` one.
+pub(crate) async fn inherit(step: &Step, heirs: ReplicaSet, near: Rank, secured: Note) -> Result<(), Fault> {
+    change(step, heirs, near, |note| Ok(note.inheriting(secured))).await.map(drop)
 }
 
 pub(crate) fn takers(step: &Step, rank: Rank) -> Result<ReplicaSet, Fault> {

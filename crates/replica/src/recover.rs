@@ -6,7 +6,7 @@ use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, Repli
 pub use crate::note_word::erase_given_up as erase_given_up_notes;
 use crate::note_word::read_beside_damage;
 use crate::place::Placement;
-pub use crate::refill::refill_notes;
+pub use crate::refill::{refill_notes, take_notes};
 use crate::restore::restore;
 use crate::space::Earmark;
 use crate::step::{Fault, Step};

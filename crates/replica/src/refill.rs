@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use fabric::Flush;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, CommitNote, PartitionId, Scratch};
-use protocol::{Note, Replica};
+use layout::{Bucket, CommitNote, NOTE_BYTES, PartitionId, Scratch};
+use protocol::{Heard, Note, Replica, ReplicaSet};
 
+use crate::commit_note;
 use crate::lease::Lease;
 use crate::node::Node;
 use crate::note_word::{self, Reads};
@@ -90,4 +91,27 @@ async fn refill_run(
         Ok(())
     };
     Retry::mending(node, Bucket { partition, index: run.start }, limit).run(refill).await
+}
+
+/// Gives the restarted replicas among `pair` what only the third's `notes` say, for the buckets from the step's on.
+pub async fn take_notes(step: &Step, pair: ReplicaSet, notes: &[u8]) -> Result<(), Fault> {
+    let notes = Vec::from_iter(notes.chunks(NOTE_BYTES).map(CommitNote::from_bytes));
+    if notes.iter().all(|note| *note == CommitNote::default()) {
+        return Ok(());
+    }
+    step.insist_on(pair);
+    let mut slots = step.read_slots(pair, notes.len() as u32).await;
+    let has_all = slots.replicas() == pair && step.add_notes(&mut slots, notes.len() as u32).await;
+    has_all.then_some(()).ok_or(Fault::Silent)?;
+    let take = async |(offset, third): (u32, CommitNote)| {
+        let bucket = Bucket { index: step.bucket.index + offset, ..step.bucket };
+        let heard = slots.heard(step, offset).unwrap_or(Heard::new(step.era().group(bucket)));
+        let near = heard.top().unwrap_or_default();
+        let third = third.decode(step.geometry(), bucket, heard.group.generation(), near);
+        let Some(lacking) = slots.notes(step, offset, &heard).lacking(third) else { return Ok(()) };
+        let step = step.beside(bucket);
+        step.insist_on(pair);
+        commit_note::inherit(&step, pair.minus(heard.group.active()), near, lacking).await
+    };
+    stream::iter((0..).zip(notes)).map(take).buffer_unordered(READS_IN_FLIGHT_MAX).try_collect().await
 }

@@ -2,8 +2,9 @@
 //!
 //! This audit watches every pool, in seeds and scripts alike. It judges each activation twice:
 //!
-//! - **On the disk that the box has.** The replica must hold what callers have been told of, unless both others do. Not
-//!   every caller is in sight, so a disk that its witnesses expose must hold all that another replica had when it came.
+//! - **On the disk that the box has.** The replica must hold what callers have been told of, unless both others do, or
+//!   its commit note makes calls wait for that state. Not every caller is in sight, so a disk that its witnesses expose must hold
+//!   all that another replica had when it came.
 //! - **On any disk that the box might have had,** since a mender cannot tell. The replica must have caught up beside both
 //!   others, or one mender must have read the notes of most of the box's witnesses under this boot.
 //!
@@ -15,7 +16,7 @@ use std::rc::Rc;
 
 use fabric::Time;
 use fabric::wire::Verb;
-use layout::{BoxId, Bucket, Map, MapVersion, PartitionId, Scratch, Series};
+use layout::{BoxId, Bucket, CommitNote, Map, MapVersion, PartitionId, Scratch, Series};
 use protocol::{BoxSet, Rank};
 
 use super::Auditor;
@@ -62,6 +63,13 @@ impl Auditor {
         let anatomy = self.anatomy(model);
         (anatomy.owner(replica.array) == Some(replica.owner) && bucket.index < anatomy.buckets())
             .then(|| self.durable_rank(model, bucket, self.plan.slot(replica.array, bucket.index)))?
+    }
+
+    /// The secured seq in a replica's commit note, on its medium.
+    fn noted_seq(&self, replica: &ReplicaFacts, bucket: Bucket, near: Rank) -> Option<u64> {
+        let (model, address) = (self.model_at(replica.address)?, self.plan.note(replica.array, bucket.index));
+        let note = CommitNote([0, 8, 16].map(|offset| model.word(address + offset)));
+        Some(note.decode(&self.plan.geometry, bucket, near.generation(), near).secured_seq)
     }
 }
 
@@ -169,7 +177,8 @@ impl ActivationAudit {
                 |it: &ReplicaFacts| auditor.rank_of(it, bucket).is_some_and(|it| Some(it.seq) < answered);
             let mut others =
                 map.replicas(partition).filter(|it| !it.is_incoming && it.position != replica.position);
-            if let Some(seq) = answered.filter(|&seq| held.seq < seq && others.any(|it| lacks(&it))) {
+            let is_lost = |seq| held.seq < seq && auditor.noted_seq(replica, bucket, held) < Some(seq);
+            if let Some(seq) = answered.filter(|&seq| is_lost(seq) && others.any(|it| lacks(&it))) {
                 return Err(format!(
                     "without seq {seq} of bucket {bucket}, which was answered with its help"
                 ));

@@ -537,6 +537,43 @@ fn a_medium_that_forgets_at_a_restart_and_again_afterwards_costs_no_answer() {
     }
 }
 
+/// The other holder answers, but is too far away for the mender, which believes the restarted replica without it.
+#[test]
+fn a_medium_that_forgets_at_a_restart_costs_no_answer_beside_a_very_slow_holder() {
+    for ([lagging, forgetful, slow], all_restart) in
+        CASTS.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let adjust = |recipe: &mut Recipe| {
+            super::slow::brisk(recipe);
+            choose_witnesses(recipe, true);
+        };
+        Stage::play_on(adjust, async move |stage| {
+            let pool = &stage.pool;
+            kill_all(pool, Role::Mender);
+            done(stage.while_late(lagging, put(pool, &stage.writer, 0)).await)?;
+            stage.forget(forgetful);
+            stage.forget_note(forgetful);
+            super::slow::move_away(pool, &stage.boxes[slow].process().name, ms(120));
+            restart(pool, if all_restart { &stage.boxes[..] } else { &stage.boxes[forgetful..][..1] });
+            pool.start(Role::Mender);
+            let serves = |map: &Map, index: usize| {
+                let model = &stage.boxes[index];
+                map.find(&model.process().name).is_some_and(|id| map.is_serving(id, model.greeting().boot))
+            };
+            let is_believed =
+                || pool.map().is_some_and(|map| serves(&map, forgetful) && serves(&map, lagging));
+            pool.eventually(ms(20_000), async || require(is_believed(), "the two do not serve")).await?;
+            // The history judges each answer.
+            for _ in 0..10 {
+                get(pool, &stage.other, 0).await;
+                pool.world.sleep(ms(100)).await;
+            }
+            pool.network.distances.take();
+            pool.eventually(ms(20_000), async || done(get(pool, &stage.other, 0).await)).await
+        });
+    }
+}
+
 /// Its silence ends the wait, long before the call's deadline.
 #[test]
 fn a_frozen_box_is_out_after_a_quarter_of_the_timeout() {

@@ -9,7 +9,7 @@ use super::*;
 use crate::pool::Node;
 
 /// Every patience is a fifth of its default.
-fn brisk(recipe: &mut Recipe) {
+pub fn brisk(recipe: &mut Recipe) {
     one_partition(recipe);
     for timing in [&mut recipe.client.timing, &mut recipe.mender.timing] {
         (timing.step_limit, timing.hang_up_after) = (ms(100), ms(600));
