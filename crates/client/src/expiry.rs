@@ -14,7 +14,8 @@ pub enum Expiry {
     /// The key stays until it is deleted.
     #[default]
     Never,
-    /// A time to live. It runs from when the write takes effect, by the [pool's time](crate::Server::now).
+    /// A time to live. It counts from a reading of the [pool's time](crate::Server::now) shortly before the write leaves.
+    /// So the key lives at least this long from when the call was made.
     After(Duration),
     /// A deadline.
     At(SystemTime),

@@ -1,4 +1,5 @@
-//! A write that depends on the time takes effect at that time, however long its swap is on its way.
+//! A write that depends on the time takes effect at that time, however long its swap is on its way. To count a time to live is
+//! not to depend on the time in this sense: see [`Expiry::After`](crate::Expiry::After).
 //!
 //! Boxes have no clock, so they cannot refuse a swap that is late. Another write makes it lose, but a reader leaves no
 //! trace, and would miss at a later time what then takes effect. So such a write first **guards** its bucket:
@@ -9,6 +10,8 @@
 //!    reads a later time, so the reader comes first.
 //! 3. Any other reader writes. Either the late swap has won, and the reader sees it, or it loses.
 //!
+//! [`protocol::guard`] decides which of these a batch does.
+//!
 //! A guard is no lock. Any write may lift it, and nearly every write does. But readers first wait for about as long as
 //! its writer has said that it needs, or they would spoil every try of one that is slower than they are.
 
@@ -17,6 +20,7 @@ use std::rc::Rc;
 
 use fabric::Time;
 use layout::{Patience, State, Tier};
+use protocol::guard::lets_read;
 use protocol::{Heard, Rank};
 use replica::register::{self, Committed};
 use replica::{Fault, Retry, Step};
@@ -35,11 +39,6 @@ const LOOKS_FOR_A_WRITE: u32 = 8;
 /// be dead, and then nobody gets an answer until some reader has kept the time to write.
 pub fn may_look_again(step: &Step, looks: u32) -> bool {
     looks < LOOKS_MAX && step.leaves_time_for(LOOKS_FOR_A_WRITE)
-}
-
-/// Whether a call with this [ceiling](crate::call::Call::ceiling) may answer from the committed, guarded state at `rank`.
-pub fn lets_read(rank: Rank, ceiling: Option<Rank>) -> bool {
-    ceiling.is_some_and(|ceiling| rank > ceiling)
 }
 
 /// What a writer asks of readers.

@@ -1,13 +1,15 @@
-//! A small model of guards, on one bucket, with a clock that strikes once. The rules are in the client's `guard.rs`.
+//! A small model of guards, on one bucket, with a clock that strikes once. It runs the rules of [`protocol::guard`].
 //!
 //! The model of one bucket shows that committed states form one chain. So here the primary holds that chain, of which some
 //! first part is committed, and a view change drops the rest. Whoever hears only the followers sees only that part.
-//! A put with a time to live and one other call run in every order, beside any number of quick gets, plain puts and liftings.
+//! A put that reads the time and one other call run in every order, beside any number of quick gets, plain puts and liftings.
 //! Either may stop for good. A swap may be on its way for any time.
 //!
 //! Each call must take effect at one instant, and what it is told of the time must be true then. So nothing that is known to
 //! have happened before the hour may come after something that is known to have happened after it.
 
+use protocol::guard::{Guard, Next, Run};
+use protocol::{Rank, View};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const CALLERS: usize = 2;
@@ -27,7 +29,7 @@ pub enum Flaw {
 enum Kind {
     Get,
     ReadInTime,
-    /// A put with a time to live.
+    /// A put that reads the time.
     PutInTime,
     /// A put that only waits to be absorbed.
     Absorbed,
@@ -39,7 +41,7 @@ struct State {
     rank: (u8, usize),
     guarded: bool,
     is_put: bool,
-    /// If a put with a time to live has made it: whether the hour had struck when that read the clock.
+    /// If a put that reads the time has made it: whether the hour had struck when that read the clock.
     put_late: Option<bool>,
 }
 
@@ -85,6 +87,21 @@ enum Action {
 
 struct Guards(Option<Flaw>);
 
+impl Caller {
+    /// What it does about the state that it has heard.
+    fn next(self) -> Option<Next> {
+        let rank = |(view, place): (u8, usize)| Rank {
+            view: View { number: view.into(), ..View::default() },
+            seq: place as u64,
+        };
+        let (state, ceiling) = (self.heard?, self.began.map(|(_, ceiling)| rank(ceiling)));
+        let puts = self.kind == Kind::PutInTime;
+        let told_time = puts || self.kind == Kind::ReadInTime;
+        let run = Run { has_changed: puts, rests_on_time: puts, told_time, ..Run::default() };
+        Some(run.next(Guard::of(state.guarded, rank(state.rank), [ceiling].into_iter())))
+    }
+}
+
 impl World {
     fn is_committed(&self, state: State) -> bool {
         self.chain[..self.committed].contains(&state)
@@ -106,7 +123,7 @@ impl World {
 
     fn hear(&mut self, one: usize, state: State) {
         let caller = &mut self.callers[one];
-        if matches!(caller.kind, Kind::Get | Kind::Absorbed) {
+        if caller.kind != Kind::PutInTime {
             caller.began.get_or_insert((self.is_late, state.rank));
         }
         (caller.heard, caller.told_late) = (Some(state), None);
@@ -128,14 +145,14 @@ impl World {
         let Caller { kind, began, heard, told_late, .. } = self.callers[one];
         let ((began_late, ceiling), state) =
             (began.unwrap_or_default(), heard.filter(|&state| self.is_committed(state))?);
-        let puts = self.puts(state.rank.1);
+        let (puts, next) = (self.puts(state.rank.1), self.callers[one].next()?);
         match kind {
-            Kind::Get if !state.guarded || state.rank > ceiling || flaw == Some(Flaw::GetPassesOldGuard) => {
+            Kind::Get if next == Next::Answer || flaw == Some(Flaw::GetPassesOldGuard) => {
                 began_late.then(|| self.witness(puts, true));
             }
             // It has looked again, at the followers at least.
             Kind::ReadInTime if self.chain[self.committed - 1] == state => {
-                (!state.guarded || flaw == Some(Flaw::ReadInTimePassesGuard)).then_some(())?;
+                (next == Next::Confirm || flaw == Some(Flaw::ReadInTimePassesGuard)).then_some(())?;
                 self.witness(puts, told_late?);
             }
             Kind::Absorbed if state.put_late.is_some() && state.rank > ceiling => {
@@ -187,7 +204,8 @@ impl World {
             }
             // It leaves its guard, as on a hot bucket. Anybody may lift that.
             Action::Put(one) if self.callers[one].kind == Kind::PutInTime => {
-                (self.callers[one].heard?.guarded || flaw == Some(Flaw::WriteWithoutGuard)).then_some(())?;
+                (self.callers[one].next()? == Next::Write || flaw == Some(Flaw::WriteWithoutGuard))
+                    .then_some(())?;
                 self.swap(one, true, Some(self.callers[one].told_late?))?;
                 self.callers[one].is_done = true;
             }

@@ -53,6 +53,7 @@ pub mod floor;
 pub mod fold;
 pub mod group;
 pub mod growth;
+pub mod guard;
 pub mod history;
 pub mod lineage;
 pub mod membership;

@@ -191,7 +191,7 @@ impl Update {
     ) {
         self.staging = Some(id);
         // The coordinator reads the time next, so its clock must be checked as for any write that uses it.
-        self.began_lifetime |= closes;
+        *self.began_lifetime.get_mut() |= closes;
         for (named, change) in self.keys.clone().into_iter().zip(changes) {
             let key = named.1;
             self.remove_where(|entry| is_staged_for(entry, key));

@@ -43,7 +43,7 @@ impl Clock {
         if self.from_now { draft.start_ms() } else { 0 }
     }
 
-    /// For a deadline that is still ahead. A time to live stays one, for it runs from when its write takes effect.
+    /// For a deadline that is still ahead. A time to live stays one, for it counts from shortly before its write leaves.
     pub fn expiry(self, deadline_ms: u64, now_ms: u64) -> Option<Expiry> {
         let left = Duration::from_millis(deadline_ms.checked_sub(now_ms).filter(|&left_ms| left_ms > 0)?);
         Some(if self.from_now { Expiry::After(left) } else { expiry_at_ms(Some(deadline_ms)) })

@@ -585,7 +585,7 @@ fn a_pause_shows_to_a_machine_that_looks_only_when_it_has_reached_the_last_readi
 
 /// The writer is paused before its look, or between its run and its swap.
 #[test]
-fn a_time_to_live_runs_from_when_its_write_takes_effect() {
+fn a_time_to_live_counts_from_shortly_before_its_write_leaves() {
     const LIFE: Expiry = Expiry::After(Duration::from_millis(200));
     for (kind, after_run) in (0..4).flat_map(|kind| [(kind, false), (kind, true)]) {
         let adjust =

@@ -1,9 +1,11 @@
 //! What one call asks of the cards. `journal/fewer-atomics.md` has these figures, and what follows from them.
 
+use client::{Condition, Expiry};
 use fabric::card::{Flushing, Request as Work};
 use fabric::wire::SCRATCH;
 use layout::{SLOT_BYTES, Slot};
 
+use super::answers::said;
 use super::*;
 use crate::machine::{Card, Observer, Weather};
 
@@ -37,8 +39,39 @@ impl Observer for Cell<Cost> {
     }
 }
 
-/// `expected` is for an insert, an overwrite and a get: frames, requests, atomics, fences and round trips.
-fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
+#[derive(Clone, Copy, Debug)]
+enum Call {
+    Put,
+    Get,
+    /// What `SET NX EX` does.
+    Hold {
+        wins: bool,
+    },
+    Expire,
+    PutForAWhile,
+}
+
+const PLAIN: [Call; 3] = [Call::Put, Call::Put, Call::Get];
+
+impl Call {
+    async fn make(self, pool: &Pool, caller: &Caller, key: Key) -> Result<(), String> {
+        let (server, seat, ten_minutes) =
+            (&caller.server, pool.workload.name(key), Expiry::After(ms(600_000)));
+        match self {
+            Call::Put => done(put(pool, caller, key).await),
+            Call::Get => done(get(pool, caller, key).await),
+            Call::Hold { wins } => {
+                let version = said(server.put_if(seat, "held", ten_minutes, Condition::Absent).await)?;
+                require(version.is_some() == wins, "a hold has the wrong outcome")
+            }
+            Call::Expire => require(said(server.expire(seat, ten_minutes).await)?, "a hold is gone"),
+            Call::PutForAWhile => said(server.put_expiring(seat, "held", ten_minutes).await),
+        }
+    }
+}
+
+/// The calls go to one new key. `expected` has the frames, requests, atomics, fences and round trips of each.
+fn costs_are<const N: usize>(flushing: Flushing, calls: [Call; N], expected: [[usize; 5]; N]) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         recipe.card = Some(Card { flushing, late_one_in: 0 });
@@ -47,6 +80,12 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
     play_on(adjust, async move |pool, caller| {
         // This takes space, which later calls find at hand.
         lone_key(pool, &caller).await;
+        if matches!(calls[0], Call::Hold { .. }) {
+            // A server asks for the clocks ahead once it has had to do with deadlines.
+            Call::PutForAWhile.make(pool, &caller, 0).await?;
+            Call::Hold { wins: false }.make(pool, &caller, 0).await?;
+            Call::Put.make(pool, &caller, 0).await?;
+        }
         kill_all(pool, Role::Meta);
         let weather = Weather { is_steady: true, ..Weather::CALM };
         pool.network.set_weather(weather);
@@ -57,9 +96,9 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
         let bucket_of = |key| pool.plan.geometry.locate(&pool.workload.name(key)).0;
         let key = (1..KEYS).find(|&key| bucket_of(key) != bucket_of(0)).ok_or("all keys share a bucket")?;
         let mut costs = Vec::new();
-        for is_put in [true, true, false] {
+        for call in calls {
             let began = pool.world.now();
-            done(if is_put { put(pool, &caller, key).await } else { get(pool, &caller, key).await })?;
+            call.make(pool, &caller, key).await?;
             let round_trips = (pool.world.now() - began).as_nanos() / (weather.delay * 2).as_nanos();
             pool.world.sleep(ms(10)).await;
             costs.push(Cost { round_trips, ..tally.take() });
@@ -71,18 +110,27 @@ fn costs_are(flushing: Flushing, expected: [[usize; 5]; 3]) {
             fences,
             round_trips: round_trips as u128,
         });
-        require(costs == expected, &format!("an insert, an overwrite and a get cost {costs:?}"))
+        require(costs == expected, &format!("{calls:?} cost {costs:?}"))
     });
 }
 
 #[test]
 fn a_put_takes_twelve_atomics_and_no_fence_where_visible_is_durable() {
-    costs_are(Flushing::Needless, [[6, 21, 12, 0, 4], [8, 23, 12, 0, 4], [4, 4, 0, 0, 2]]);
+    costs_are(Flushing::Needless, PLAIN, [[6, 21, 12, 0, 4], [8, 23, 12, 0, 4], [4, 4, 0, 0, 2]]);
 }
 
 #[test]
 fn flushes_add_a_fence_to_each_look_and_two_to_each_swap() {
-    costs_are(Flushing::ByRequest, [[6, 30, 12, 9, 4], [8, 32, 12, 9, 4], [4, 7, 0, 3, 2]]);
+    costs_are(Flushing::ByRequest, PLAIN, [[6, 30, 12, 9, 4], [8, 32, 12, 9, 4], [4, 7, 0, 3, 2]]);
+}
+
+#[test]
+fn a_time_to_live_adds_no_write_and_no_round_trip() {
+    costs_are(
+        Flushing::Needless,
+        [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire, Call::PutForAWhile],
+        [[6, 21, 12, 0, 4], [5, 5, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
+    );
 }
 
 /// A writer sleeps before its copies, and another overtakes it with a put of the same key or of its neighbour.

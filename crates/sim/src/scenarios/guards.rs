@@ -117,7 +117,7 @@ fn a_call_does_not_rest_on_a_deadline_of_its_own_batch_that_has_passed_since() {
     });
 }
 
-/// A put with a time to live is held up, and so takes effect before a second put begins. It wins the race all the same.
+/// A put is held up in a batch that has read the time, and so takes effect before a second put begins. It wins the race all the same.
 #[test]
 fn a_put_is_not_absorbed_by_one_that_has_an_earlier_time() {
     play_on(keep_space, async |pool, Caller { server, .. }| {
@@ -188,14 +188,14 @@ struct Sighting {
     until_ms: u64,
 }
 
-/// One call of any kind, and what it shows. A time to live shows when its write took effect.
+/// One call of any kind, and what it shows. The deadline of a write that was told the time shows when that took effect.
 async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, client::Error> {
     let (began_ms, lifetime) = (server.latest_ms(), Expiry::After(Duration::from_millis(LIFETIME_MS)));
     let read = |update: &mut Update| (update.get(KEY), None);
     let read_in_time = |update: &mut Update| (update.get(KEY), Some(update.unix_ms()));
     let renew = move |update: &mut Update| {
         let before = read_in_time(update);
-        update.put_expiring(KEY, "", lifetime);
+        update.put_expiring(KEY, "told", lifetime);
         before
     };
     let (item, told_ms): (Option<Item>, _) = match pool.world.dice.below(12) {
@@ -220,7 +220,8 @@ async fn call_at_random(pool: &Pool, server: &Server) -> Result<Vec<Sighting>, c
     let Some(item) = item else { return Ok(Vec::new()) };
     let between = |(from_ms, until_ms)| Sighting { version: item.version, from_ms, until_ms };
     let seen = told_ms.map_or((began_ms, server.latest_ms()), |told_ms| (told_ms, told_ms));
-    let written = item.expires_at_ms().map(|deadline_ms| deadline_ms - LIFETIME_MS);
+    let written =
+        item.expires_at_ms().filter(|_| item.value == "told").map(|deadline_ms| deadline_ms - LIFETIME_MS);
     Ok([Some(seen), written.map(|at_ms| (at_ms, at_ms))].into_iter().flatten().map(between).collect())
 }
 

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use client::{Expiry, Server, Update};
+use client::{Condition, Expiry, Server, Update};
 use futures::future::{Either, join_all, select};
 
 use super::answers::{SWAPS_MIN, Sleeper, be_patient, said};
@@ -241,7 +241,9 @@ fn a_slow_server_takes_a_watched_seat_that_is_polled() {
         };
         let take = move |update: &mut Update| {
             let is_untouched = update.witness(b"seat") == watched;
-            is_untouched.then(|| update.put_expiring("seat", "A", Expiry::After(ms(60_000)))).is_some()
+            is_untouched
+                .then(|| update.put_expiring("seat", "A", Expiry::At(update.now() + ms(60_000))))
+                .is_some()
         };
         server.update(["seat"], take).await == Ok(true)
     });
@@ -250,12 +252,13 @@ fn a_slow_server_takes_a_watched_seat_that_is_polled() {
 #[test]
 fn a_slow_server_sets_a_hold_on_a_seat_that_is_polled() {
     take_a_polled_seat(async |server| {
-        let hold = |update: &mut Update| update.put_expiring("seat", "A", Expiry::After(ms(60_000)));
+        let hold =
+            |update: &mut Update| update.put_expiring("seat", "A", Expiry::At(update.now() + ms(60_000)));
         server.update(["seat"], hold).await.is_ok()
     });
 }
 
-/// As in `WATCH seat`, and then `SET seat A EX 60` in a `MULTI`.
+/// As in `WATCH seat`, and then `TIME` and `SET seat A` in a `MULTI`.
 #[test]
 fn a_write_does_not_take_its_own_guard_for_a_change() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
@@ -266,54 +269,112 @@ fn a_write_does_not_take_its_own_guard_for_a_change() {
         let watched = said(server.update(["seat"], |update| update.witness(b"seat")).await)?;
         let take = move |update: &mut Update| {
             let is_untouched = update.witness(b"seat") == watched;
-            is_untouched.then(|| update.put_expiring("seat", "A", Expiry::After(ms(60_000)))).is_some()
+            is_untouched
+                .then(|| update.put_expiring("seat", "A", Expiry::At(update.now() + ms(60_000))))
+                .is_some()
         };
         require(said(server.update(["seat"], take).await)?, "nobody has touched the seat")
     });
 }
 
-/// The put falls asleep just before its swap leaves. Returns whether its time to live began before a get that missed it.
-async fn begins_life_early(
+/// Starts a write on a server of its own, which falls asleep for 400 ms while its swap is on its way.
+/// `seat` is what the key is given first.
+async fn hold_up<T: 'static>(
     pool: &Rc<Pool>,
-    server: &Server,
-    put: impl AsyncFnOnce(Server, Expiry) + 'static,
-) -> Result<bool, String> {
-    let (node, holder) = another_server(pool).await?;
-    // With a deadline among its keys, nothing comes between the run of a batch and its swap.
-    said(holder.server.put_expiring("{s}other", "", Expiry::After(ms(60_000))).await)?;
-    said(server.delete("{s}eat").await)?;
+    seat: Option<Expiry>,
+    write: impl AsyncFnOnce(Server) -> T + 'static,
+) -> Result<Rc<Cell<Option<T>>>, String> {
+    let (node, Caller { server, .. }) = another_server(pool).await?;
+    // Now it has space, and need not ask for any.
+    said(server.put_expiring("seat", "old", seat.unwrap_or_default()).await)?;
+    if seat.is_none() {
+        said(server.delete("seat").await)?;
+    }
     pool.world.sleep(ms(5)).await;
-    let (lifetime, wakes_at) = (ms(60_000), pool.world.now() + ms(400));
-    let (host, sleeper) = (holder.server.node().context.host.clone(), holder.server.clone());
-    host.spawn(Box::pin(async move {
-        // It is in the same batch, and so runs just before the swap.
-        let nap = sleeper.update(["{s}other"], move |_| node.process.pause_until(wakes_at));
-        _ = futures::join!(put(holder.server, Expiry::After(lifetime)), nap);
-    }));
-    pool.world.sleep(ms(300)).await;
-    let missed_at = server.now().expect("the clocks agree");
-    require(said(server.get("{s}eat").await)?.is_none(), "the put was not held up")?;
-    pool.world.sleep(ms(600)).await;
-    let deadline = said(server.get("{s}eat").await)?.and_then(|seat| seat.expires_at).ok_or("no seat")?;
-    Ok(deadline < missed_at + lifetime)
+    let wakes_at = pool.world.now() + ms(400);
+    // The frame with the swap stops after the record, and its sender sleeps.
+    let held_up = upon(pool, move |pool, access, place| {
+        let strikes = Rc::ptr_eq(access.sender, &node.process)
+            && matches!((access.whole, place), (Verb::Write { .. }, Place::Heap { .. }));
+        if strikes {
+            pool.network.stall(node.process.clone(), wakes_at);
+            node.process.pause_until(wakes_at);
+        }
+        strikes
+    });
+    let outcome = Rc::new(Cell::new(None));
+    let (host, told) = (server.node().context.host.clone(), outcome.clone());
+    host.spawn(Box::pin(async move { told.set(Some(write(server).await)) }));
+    held_up.await?;
+    Ok(outcome)
 }
 
 #[test]
-fn a_hold_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
+fn a_write_that_is_held_up_on_its_way_counts_its_time_to_live_from_during_its_call() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
-        let hold = async |server: Server, expiry| {
-            _ = server.put_if("{s}eat", "A", expiry, client::Condition::Absent).await;
-        };
-        require(!begins_life_early(pool, &server, hold).await?, "a time to live began early")
+        for is_plain in [false, true] {
+            let write = async move |server: Server| {
+                let (began_ms, minute) = (server.latest_ms(), Expiry::After(ms(60_000)));
+                if is_plain {
+                    server.put_expiring("seat", "A", minute).await?;
+                } else {
+                    server.put_if("seat", "A", minute, Condition::Absent).await?;
+                }
+                Ok(began_ms + 60_000..=server.latest_ms() + 60_000)
+            };
+            let outcome = hold_up(pool, None, write).await?;
+            pool.world.sleep(ms(300)).await;
+            require(said(server.get("seat").await)?.is_none(), "the write was not held up")?;
+            pool.world.sleep(ms(1000)).await;
+            let allowed = said(outcome.take().ok_or("the write has not ended")?)?;
+            let deadline_ms = said(server.get("seat").await)?.and_then(|seat| seat.expires_at_ms());
+            require(deadline_ms.is_some_and(|it| allowed.contains(&it)), "a life began outside its call")?;
+        }
+        Ok(())
     });
 }
 
 #[test]
-fn a_plain_put_that_is_held_up_on_its_way_gets_its_whole_time_to_live() {
+fn a_hold_that_is_held_up_on_its_way_loses_to_one_that_passes_it() {
     play_on(be_patient, async |pool, Caller { server, .. }| {
         kill_all(pool, Role::Mender);
-        let put = async |server: Server, expiry| _ = server.put_expiring("{s}eat", "A", expiry).await;
-        require(!begins_life_early(pool, &server, put).await?, "a time to live began early")
+        let hold = async |server: Server, name| {
+            let won = server.put_if("seat", name, Expiry::After(ms(60_000)), Condition::Absent).await;
+            said(won).map(|version| version.map(|_| name))
+        };
+        let late = hold_up(pool, None, async move |server| hold(server, "A").await).await?;
+        pool.world.sleep(ms(300)).await;
+        let prompt = hold(server.clone(), "B").await?;
+        pool.world.sleep(ms(1000)).await;
+        let winner =
+            late.take().ok_or("the hold has not ended")??.xor(prompt).ok_or("not just one has won")?;
+        require(
+            said(server.get("seat").await)?.is_some_and(|it| it.value == winner),
+            "the loser has the seat",
+        )
+    });
+}
+
+/// Each write finds the key alive, and gives it a minute more. A get has called it absent by the time that the write arrives.
+#[test]
+fn a_renewal_that_is_held_up_on_its_way_brings_no_key_back() {
+    play_on(be_patient, async |pool, Caller { server, .. }| {
+        kill_all(pool, Role::Mender);
+        for kind in 0..3 {
+            let minute = Expiry::After(ms(60_000));
+            let renew = async move |server: Server| match kind {
+                0 => server.expire("seat", minute).await,
+                1 => server.put_if("seat", "A", minute, Condition::Present).await.map(|it| it.is_some()),
+                _ => server.update(["seat"], move |update| update.expire("seat", minute)).await,
+            };
+            let renewed = hold_up(pool, Some(Expiry::After(ms(200))), renew).await?;
+            pool.world.sleep(ms(300)).await;
+            require(said(server.get("seat").await)?.is_none(), "the write was not held up")?;
+            pool.world.sleep(ms(1000)).await;
+            require(said(server.get("seat").await)?.is_none(), "a key has come back")?;
+            require(renewed.take() == Some(Ok(false)), "a key was renewed that is gone")?;
+        }
+        Ok(())
     });
 }

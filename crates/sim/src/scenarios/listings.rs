@@ -34,15 +34,20 @@ enum Reader {
     Export,
 }
 
-/// No node has failed but meta and the mender. Puts with a time to live share buckets, and so leave guards.
+/// No node has failed but meta and the mender. Updates that read the time share buckets, and so leave guards.
 fn read_guarded_keys_with_no_room(reader: Reader) {
     play_on_seeds(2, roomy, async move |pool, Caller { server, .. }| {
         pool.auditor.is_hasty.set(true);
         let (_, rival) = another_server(pool).await?;
         let keys = Vec::from_iter((0..60).map(|index| format!("key{index}")));
-        let lifetime = Expiry::After(ms(600_000));
         for key in &keys {
-            let put = async |server: &Server| server.put_expiring(key.clone(), "x", lifetime).await;
+            let put = async |server: &Server| {
+                let held = key.clone();
+                let hold = move |update: &mut Update| {
+                    update.put_expiring(&held, "x", Expiry::At(update.now() + ms(600_000)))
+                };
+                server.update([key.clone()], hold).await
+            };
             join_all([&server, &rival.server].map(put)).await.into_iter().try_for_each(said)?;
         }
         [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
@@ -150,13 +155,30 @@ fn a_scan_by_a_wrong_clock_neither_misses_nor_deletes_a_key() {
     });
 }
 
-/// Their guards find small holes, and their values find none.
 #[test]
 fn a_full_pool_refuses_puts_with_a_time_to_live_as_full_and_lists_its_keys() {
-    play_on_seeds(3, roomy, async |pool, Caller { server, .. }| {
+    fill_with_holds(false);
+}
+
+/// Their guards find small holes, and their values find none.
+#[test]
+fn a_full_pool_refuses_updates_that_read_the_time_as_full_and_lists_its_keys() {
+    fill_with_holds(true);
+}
+
+fn fill_with_holds(reads_time: bool) {
+    play_on_seeds(3, roomy, async move |pool, Caller { server, .. }| {
         pool.auditor.is_hasty.set(true);
         let put = async |index, bytes| {
-            server.put_expiring(format!("key{index}"), vec![1; bytes], Expiry::After(ms(6_000_000))).await
+            let (key, lifetime) = (format!("key{index}"), ms(6_000_000));
+            if !reads_time {
+                return server.put_expiring(key, vec![1; bytes], Expiry::After(lifetime)).await;
+            }
+            let keys = [key.clone()];
+            let hold = move |update: &mut Update| {
+                update.put_expiring(&key, vec![1; bytes], Expiry::At(update.now() + lifetime))
+            };
+            server.update(keys, hold).await
         };
         let mut count = 0;
         while put(count, 900).await.is_ok() {
