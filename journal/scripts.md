@@ -48,3 +48,45 @@ The options were argued, and only the kept one was built. `gateway::scripts` has
 
 **What fuzzing found.** Ten minutes found no crash, but one slow input: a script of a few instructions that returns a table which holds another twice, 60 deep. The clock was read only while Lua ran, and making
 the reply then held the serving thread for 160 ms. The clock is now read at each table of a reply too. Decoding 64 KiB of many empty arrays still takes 4 ms in JSON, and 9 in MessagePack.
+
+## Keys that a script was not given
+
+BullMQ names a job's hash after a counter, or after the head of a list, inside its scripts. An update must name its keys before it runs.
+
+| option | fault |
+|---|---|
+| Make the script a coroutine, which waits for each key | It runs inside a step, which cannot wait. Lua 5.1 cannot yield through `pcall`. |
+| Stop at the first such key, add it, and run again | A loop over n keys runs n times, and reads n²/2 keys. |
+| Guess that each is absent, go on, throw the run away, and add them all (kept) | A wrong guess may name keys that are not needed. Keys that lead to each other still take a run each. |
+
+No error is raised in the script, so `pcall` has nothing to catch. A run that has guessed is thrown away whatever it returns, and so is the rest of its transaction,
+which goes on meanwhile: a `MULTI` of many such scripts finds all their keys at once.
+
+Of n scripts that name a key after one counter, all find the same name, one commits, and the others must search again. So those that have searched twice take turns in their gateway.
+
+### BullMQ
+
+A client of BullMQ sends all its scripts down one connection, where each waited for the one before. So up to 16 neighbours with the same first key share one update, and one search.
+
+Jobs a second with BullMQ 6.9: one client adds them all, and then one worker does them. A gateway of one thread, the boxes (on tmpfs) and Valkey (no persistence) shared three cores
+of a machine with a load of 80 on 32. These are the ranges of two or three runs in turn, with 200 to 1,000 jobs. One run without batches did not end in its 25 s, for each of the two long queues.
+
+| queue, jobs at once | added: alone | in batches | Valkey | done: alone | in batches | Valkey |
+|---|---|---|---|---|---|---|
+| untagged, 1 | 69–77 | 70–83 | 950–1,800 | 47–77 | 48–67 | 1,200–2,350 |
+| untagged, 32 | 74–75 | 215–380 | 3,600–5,600 | 56–62 | 81–143 | 1,660–2,800 |
+| a small tag, 32 | 207–448 | 328–997 | 2,150–3,600 | 108–130 | 223–358 | 1,080–1,830 |
+| a large tag, 32 | 111–145 | 660–1,232 | 4,400–7,400 | 51–69 | 112–281 | 1,280–3,480 |
+
+That is about a twentieth of Valkey without a tag, and a fifth with a small one. The aim was a half. An untagged job costs the gateway 85 calls on buckets, 37 swaps and 5.5 ms.
+The profile is flat: allocation and Lua's collector have about a tenth each. A script names a dozen keys, each of which gets an intent even if it is only read, and each of its runs reads them all again.
+To come near Valkey, a queue would have to stay one swap at any size, as with a [tree of names](large-tags.md), and a script would have to run once.
+
+**Long scripts.** Anything over 8 KiB took the slow lane at every run, because Lua's compiler cannot be interrupted and can take quadratic time. A higher limit alone would let one script stall a
+serving thread for tenths of a second. Now another thread compiles scripts of up to 64 KiB, and serving threads load its bytecode. Calls a second, one at a time by `EVALSHA`, three runs in turn on an
+overloaded machine. The second build was less optimised, so compare within a row.
+
+| | 61 bytes | 9 KB | 40 KB |
+|---|---|---|---|
+| 0f18815 | 919, 653, 650 | 39, 42, 35 | 42, 38, 40 |
+| with the compiler's thread | 465, 754, 395 | 451, 411, 717 | 547, 433, 576 |

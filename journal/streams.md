@@ -1,7 +1,5 @@
 # Streams
 
-This was decided at commit d7466306, whose gateway has the commands that are named here.
-
 **Problem.** Queues such as BullMQ and RQ, and an order queue with consumer groups, need Redis's streams. A delivery must be durable, and go to one consumer, whichever gateway is asked and whichever dies.
 
 **Chosen:** entries, groups, consumers and pending entries are all keys of [one tree](../crates/types/src/stream/mod.rs). So each command is one swap of one root, and expiry, renames, exports, `check` and the freeing of nodes

@@ -1,10 +1,15 @@
-//! The calls on whole collections and on their nodes, which the project's own tools make.
+//! The calls on whole collections and on their nodes, which the project's own gateway and tools make.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use layout::Bucket;
+use tree::{Node, NodeId, Source};
 
+use crate::collection::Collection;
 use crate::collections::build::Build;
 use crate::collections::check;
+use crate::collections::hidden::{GONE, Hidden, Shelf};
 use crate::collections::pieces::Assembler;
 use crate::error::Error;
 use crate::into_bytes::IntoBytes;
@@ -35,5 +40,27 @@ impl Server {
     #[doc(hidden)]
     pub fn assembler(&self) -> Assembler {
         Assembler::new(&self.shared)
+    }
+
+    /// A node of one of some collections, which have been read at these keys. `None` if it has been freed since.
+    #[doc(hidden)]
+    pub async fn node_of(
+        &self,
+        among: &[(Bytes, Collection)],
+        id: NodeId,
+    ) -> Result<Option<Arc<Node>>, Error> {
+        let hidden = Hidden::new(&self.shared);
+        let (sites, pins) =
+            (Vec::from_iter(among.iter().flat_map(|(_, it)| &it.sites).copied()), hidden.pins());
+        match hidden.fetch(&sites, &[id], &pins).await {
+            Err(GONE) => {}
+            fetched => return fetched.map(|()| pins.node(id)),
+        }
+        for (key, collection) in among {
+            if !hidden.still_has_nodes_of(key, collection).await? {
+                return Ok(None);
+            }
+        }
+        Err(Error::Corrupt)
     }
 }

@@ -64,6 +64,18 @@ impl Share {
         partition(self.slots().start)..=partition(self.slots().end - 1)
     }
 
+    pub(crate) fn random_cursor(self, shared: &Shared) -> u64 {
+        if self.is_empty() {
+            return 0;
+        }
+        let (geometry, below) = (&shared.node.geometry, |end: u32| shared.host().random() as u32 % end);
+        let (first, last) = self.partitions(geometry).into_inner();
+        let partition = PartitionId(first + below(last - first + 1));
+        let level = shared.node.map().partition(partition).growth.level();
+        let bucket = Bucket { partition, index: below(geometry.buckets_at(level)) };
+        self.cursor_at(geometry, Position { bucket, level })
+    }
+
     /// The buckets of each level are numbered from that level's width on, so one number says both level and index.
     fn cursor_at(self, geometry: &Geometry, Position { bucket, level }: Position) -> u64 {
         let number = u64::from(geometry.buckets_at(level)) + u64::from(bucket.index);

@@ -5,6 +5,8 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 
+use crate::events::Events;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// Where to listen. Any address beyond loopback needs a password
@@ -67,6 +69,11 @@ pub struct Args {
     // on for a gateway that serves bulk loads, or clients that cannot send CLIENT PATIENT ON.
     #[arg(long)]
     pub patient: bool,
+    /// Send keyspace events, chosen by Redis's letters, such as Ex. CONFIG SET overrides it for the whole pool
+    // Gain: clients can subscribe to changes and expiry. Off, as in Redis, because each write is then an update that
+    // reads its key first (journal/keyspace-events.md). Turn it on if an application needs the events.
+    #[arg(long, value_name = "LETTERS")]
+    pub notify_keyspace_events: Option<Events>,
     /// Serve Prometheus metrics on this port or address
     // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
     // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.
@@ -81,6 +88,9 @@ pub struct Args {
     /// Memory for the threads' caches of the pool
     #[arg(long, default_value_t = 512)]
     pub cache_mib: usize,
+    /// Memory for the parts of large collections that are in use. Ten million members of a sorted set take about 1,000
+    #[arg(long, default_value_t = 1024)]
+    pub collections_mib: usize,
     /// The deadline of one call to the pool
     #[arg(long, default_value_t = 2000)]
     pub timeout_ms: u64,

@@ -1,14 +1,14 @@
 //! Sends one command where it belongs.
 
-use crate::commands::{Action, Request, info, keyspace, local};
+use crate::commands::{Action, Request, config, info, inspect, keyspace, local, pubsub};
 use crate::reply::{Answer, Reply};
 use crate::request::is_of_skipped_watch;
 use crate::script_cache::CacheDraft;
 use crate::session::Session;
 use crate::transaction::Transaction;
-use crate::{execute, script_command};
+use crate::{blocking, execute, script_command};
 
-/// Runs one command to its end.
+/// Runs one command to its end. Those that wait are boxed, so that the others need not make room for them.
 pub async fn run(
     session: &mut Session,
     transaction: &mut Transaction,
@@ -24,11 +24,14 @@ pub async fn run(
     if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
         return Err(if name == "exec" { transaction.abort(local::NO_AUTH) } else { local::NO_AUTH });
     }
-    match request.command.action {
+    if session.is_subscriber() {
+        pubsub::check_allowed_to_subscriber(name)?;
+    }
+    let answer = match request.command.action {
         Action::Multi => transaction.begin(),
-        Action::Exec => transaction.exec(session).await,
+        Action::Exec => Box::pin(transaction.exec(session)).await,
         Action::Discard => transaction.discard(),
-        Action::Watch => transaction.watch(&session.store, &request.words[1..]).await,
+        Action::Watch => Box::pin(transaction.watch(&session.store, &request.words[1..])).await,
         Action::Reset => {
             session.reset();
             *transaction = Transaction::default();
@@ -36,18 +39,37 @@ pub async fn run(
         }
         _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
         Action::Unwatch => transaction.unwatch(),
-        Action::Keyed { .. } => execute::alone(&session.store, &request.bound()).await,
+        Action::Keyed { .. } => match request.wait() {
+            Some(wait) => Box::pin(blocking::run(session, request, wait)).await,
+            None => Box::pin(execute::alone(&session.store, &request.bound())).await,
+        },
         Action::Scripts => {
             let (store, mut cache) = (&session.store, CacheDraft::default());
             script_command::run(store, &mut cache, &request.words, store.worker.now())
                 .await
                 .inspect(|_| cache.commit())
         }
-        Action::Local(_) if name == "info" => info::with_fresh_key_count(session, &request.words).await,
+        Action::Local(_) if name == "client" && request.words[1].eq_ignore_ascii_case(b"unblock") => {
+            let (client, how) = inspect::whom_to_unblock(&request.words)?;
+            Ok(Box::pin(session.shared().mesh.waiters.unblock(client, how)).await.into())
+        }
+        Action::Local(_) if name == "info" => {
+            Box::pin(info::with_fresh_key_count(session, &request.words)).await
+        }
+        Action::Local(_) if name == "config" => {
+            Box::pin(config::for_whole_pool(session, &request.words)).await
+        }
         Action::Local(run) => {
             local::check_guess(session, name, &request.words).await?;
             run(session, &request.words)
         }
-        Action::Keyspace(walk) => keyspace::walk(session, walk, &request.words).await,
+        Action::Keyspace(walk) => Box::pin(keyspace::walk(session, walk, &request.words)).await,
+        Action::Publish => {
+            Ok(Box::pin(pubsub::publish(&session.store, [&request.words[..]].into_iter())).await.remove(0))
+        }
+    };
+    if std::mem::take(&mut session.has_unconfirmed_subscriptions) {
+        return Box::pin(pubsub::confirm(session, name, answer)).await;
     }
+    answer
 }

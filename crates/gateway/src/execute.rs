@@ -18,7 +18,7 @@ use crate::slow_lane;
 use crate::store::{Access, Footprint, Store, distinct};
 
 /// A fold takes no further command into an update that has used this much.
-const FOLD_BYTES: usize = 512 << 10;
+pub const FOLD_BYTES: usize = 512 << 10;
 
 /// The positions of the keys that have one tag.
 pub type Group = SmallVec<[usize; 2]>;
@@ -44,10 +44,14 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
             let string = store.find(key).await?.item().filter(|item| item.kind == ValueKind::STRING);
             return Ok(Reply::Array(vec![string.into()]));
         }
+        // Only an update sends keyspace events.
+        _ if store.worker.shared.mesh.events().are_on() => {}
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
-        ("set", words @ [_, key, value, ..]) => {
+        (name @ "set", words @ [_, key, value, ..])
+        | (name @ ("setex" | "psetex"), words @ [_, key, _, value]) => {
+            let plain = if name == "set" { strings::plain_set } else { strings::plain_set_expiring };
             if let Some(server) = store.worker.server()
-                && let Some(expiry) = strings::plain_set(words, server.latest_ms())
+                && let Some(expiry) = plain(words, server.latest_ms())
             {
                 store.put(key, value.clone(), expiry).await?;
                 return Ok(Reply::OK);
@@ -56,7 +60,7 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
             match store.increment(key, strings::step(words)?).await? {
                 Increment::Done(sum) => return Ok(Reply::Integer(sum)),
-                Increment::OutOfBounds(_) => return Err(strings::OVERFLOW),
+                Increment::OutOfBounds(_) => return Err(Reply::OVERFLOW),
                 // It has changed nothing, and an update tells a hash from a string that is no number.
                 Increment::NotANumber => {}
             }
@@ -67,19 +71,17 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
 }
 
 async fn in_own_update(store: &Store, request: &Request) -> Answer {
-    let requests = std::slice::from_ref(request);
-    let keys = distinct(request.keys());
-    let (owned, began_at) = (request.clone(), store.worker.now());
-    match store.update_any(needs_of(requests), &keys, None, move |draft| owned.apply(draft)).await? {
-        Reply::Deferred => Box::pin(in_slow_lane(store, request, began_at)).await,
-        reply => Ok(reply),
+    if request.is_script() {
+        return Box::pin(script(store, request, None)).await;
     }
+    let (needs, owned) = (needs_of(std::slice::from_ref(request)), request.clone());
+    store.update_any(needs, &distinct(request.keys()), None, move |draft| owned.apply(draft)).await
 }
 
-/// For a script whose first try began at `began_at`.
-async fn in_slow_lane(store: &Store, request: &Request, began_at: Time) -> Answer {
+/// If it has been tried already, its time runs from `waited_since`.
+pub async fn script(store: &Store, request: &Request, waited_since: Option<Time>) -> Answer {
     let (requests, keys) = (Arc::from([request.clone()]), distinct(request.keys()));
-    Ok(slow_lane::run(store, &requests, &keys, needs_of(&requests), Some(began_at), |_| Ok(()))
+    Ok(slow_lane::run(store, &requests, &keys, needs_of(&requests), waited_since, |_| Ok(()))
         .await?
         .remove(0))
 }
@@ -94,15 +96,15 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 && goes_on(&replies) {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
-        let leading = if are_gets_and_sets(rest) {
+        let leading = if are_gets_and_sets(rest) && !store.worker.shared.mesh.events().are_on() {
             Box::pin(gets_and_sets(store, rest, bytes_max)).await
         } else {
             Box::pin(in_one_update(store, rest)).await
         };
         match leading {
-            // The first is a script for the slow lane.
+            // The first is a script that is slow, or uses other keys.
             Ok(leading) if leading.is_empty() => {
-                replies.push(Reply::of(Box::pin(in_slow_lane(store, &rest[0], began_at)).await))
+                replies.push(Reply::of(Box::pin(script(store, &rest[0], Some(began_at))).await))
             }
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
@@ -122,7 +124,7 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
 }
 
 /// A read changes nothing, whatever became of the writes beside it.
-fn error_of_fold(request: &Request, error: &Reply) -> Reply {
+pub fn error_of_fold(request: &Request, error: &Reply) -> Reply {
     let is_certain = request.writes() == Some(false) && *error == Error::Unknown.into();
     if is_certain { Error::Unavailable.into() } else { error.clone() }
 }

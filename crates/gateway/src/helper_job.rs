@@ -1,17 +1,22 @@
 //! What a gateway sends to a helper process, what the helper does with it, and what it sends back.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use client::ValueKind;
-use client::internal::{PoolTime, Stamp};
+use client::internal::{Desk, PoolTime, Stamp, Stock};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use tree::{Node, NodeId, Source};
 
 use crate::commands::scripts::{self, Binding};
 use crate::commands::{self, COMMANDS, Request};
-use crate::draft::{Changes, Draft, Snapshot, Value};
+use crate::draft::{Changes, Draft, Lacking, Snapshot, Value};
+use crate::events::Events;
 use crate::helpers;
+use crate::message::{Audience, Message};
 use crate::reply::Reply;
 use crate::script_cache::{Digest, Script};
 
@@ -44,6 +49,7 @@ pub struct Commands {
     time: PoolTime,
     /// The most that the gateway can spare for the job, and again for its outcome.
     share_bytes: usize,
+    events: Events,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +63,13 @@ struct SentRequest {
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
-    Done { replies: Vec<SentReply>, changes: Vec<(usize, Option<SentValue>)>, stamp: Option<Stamp> },
+    Done {
+        replies: Vec<SentReply>,
+        changes: Vec<(usize, Option<SentValue>)>,
+        messages: Vec<Message>,
+        stamp: Option<Stamp>,
+    },
+    Lacking(Vec<Word>),
     Failed(SentReply),
 }
 
@@ -71,24 +83,54 @@ pub enum SentReply {
     Integer(i64),
     Bulk(Word),
     Nil,
+    NilArray,
     Array(Vec<SentReply>),
     Pairs(Vec<SentReply>),
     Set(Vec<SentReply>),
+    Couples(Vec<SentReply>),
+    Sections(Vec<SentReply>),
     Marked(u8, Word),
 }
 
-/// Bytes that are sent in one piece, where a `Vec` would go byte by byte.
-pub struct Word(Bytes);
+#[derive(Serialize, Deserialize)]
+pub struct Word(#[serde(with = "crate::words::whole")] Bytes);
 
-impl Serialize for Word {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+/// What a helper asks its gateway.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    Node(Vec<u8>),
+    /// It is answered in eight bytes.
+    Audience(Message),
+}
+
+impl Question {
+    fn ask(&self) -> Option<Vec<u8>> {
+        helpers::ask(&postcard::to_stdvec(self).ok()?).ok()
     }
 }
 
-impl<'de> Deserialize<'de> for Word {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Word, D::Error> {
-        <&[u8]>::deserialize(deserializer).map(|bytes| Word(Bytes::copy_from_slice(bytes)))
+struct AskedAudience;
+
+impl Audience for AskedAudience {
+    fn count(&self, message: &Message) -> u64 {
+        let answer = Question::Audience(Message { payload: Bytes::new(), ..message.clone() }).ask();
+        answer
+            .and_then(|bytes| bytes.try_into().ok())
+            .map_or_else(|| std::process::exit(1), u64::from_le_bytes)
+    }
+}
+
+/// The nodes of a job's collections. The helper asks its gateway for each one, once, and so its commands never miss.
+#[derive(Default)]
+struct AskedNodes(RefCell<HashMap<NodeId, Arc<Node>>>);
+
+impl Source for AskedNodes {
+    fn node(&self, id: NodeId) -> Option<Arc<Node>> {
+        let ask = || match Question::Node(id.to_bytes().into()).ask().map(|bytes| Node::decode(&bytes)) {
+            Some(Ok(node)) => Arc::new(node),
+            _ => std::process::exit(1),
+        };
+        Some(self.0.borrow_mut().entry(id).or_insert_with(ask).clone())
     }
 }
 
@@ -126,6 +168,7 @@ impl Job {
         keys: &[Bytes],
         snapshot: &Snapshot,
         share_bytes: usize,
+        events: Events,
     ) -> Result<Job, Reply> {
         let mut sources = IndexMap::new();
         let requests = requests.iter().filter(|request| request.runs_on_draft());
@@ -136,6 +179,7 @@ impl Job {
             values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
             time: snapshot.time,
             share_bytes,
+            events,
         };
         let values = job.values.iter().flatten().map(|value| &value.0);
         let words = job.requests.iter().flat_map(|request| &request.words);
@@ -157,6 +201,7 @@ impl Job {
                 error => Ok(Outcome::Done {
                     replies: convert(Vec::from_iter(error)),
                     changes: Vec::new(),
+                    messages: Vec::new(),
                     stamp: None,
                 }),
             },
@@ -171,14 +216,28 @@ impl Commands {
         let values = self.values.into_iter().map(|value| value.map(Into::into)).collect();
         let snapshot = Snapshot { values, time: self.time };
 
-        let apply = |draft: &mut Draft| commands::apply_all(&requests, draft);
+        let mut lacking = None;
+        let apply = |draft: &mut Draft| {
+            draft.audience = Some(Arc::new(AskedAudience));
+            draft.events = self.events;
+            draft.sit_at(Desk::new(&Stock::new(AskedNodes::default(), rand::random)));
+            draft.guessing(|draft| commands::apply_all(&requests, draft)).unwrap_or_else(|keys| {
+                lacking = Some(keys);
+                Err(Reply::Deferred)
+            })
+        };
         let ran = Draft::run_on_snapshot(snapshot, &receive(self.keys), WORK_BYTES_MAX, apply);
-        let (replies, Changes { values: changes, stamp }) =
+        // Whatever else has gone wrong may be the fault of a guess.
+        if let Some(Lacking(keys)) = lacking {
+            return Ok(Outcome::Lacking(keys.into_iter().map(Word).collect()));
+        }
+        let (replies, Changes { values: changes, messages, stamp }) =
             ran.map_err(|void| void.reply(TOO_MUCH_MEMORY))?;
         let replies =
             replies.map_err(|error| if error == Reply::Deferred { TOO_MUCH_MEMORY } else { error })?;
         let changed_bytes =
             changes.iter().filter_map(|(_, value)| value.as_ref()).map(|value| value.bytes.len());
+        let changed_bytes = changed_bytes.chain(messages.iter().map(Message::footprint_bytes));
         let outcome_bytes: usize = changed_bytes.chain(replies.iter().map(Reply::footprint_bytes)).sum();
         if outcome_bytes > OUTCOME_BYTES_MAX {
             return Err(TOO_MUCH_MEMORY);
@@ -186,7 +245,7 @@ impl Commands {
             return Err(BEYOND_SHARE);
         }
         let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into))).collect();
-        Ok(Outcome::Done { replies: convert(replies), changes, stamp })
+        Ok(Outcome::Done { replies: convert(replies), changes, messages, stamp })
     }
 }
 
@@ -195,13 +254,17 @@ pub fn run_helper() -> anyhow::Result<()> {
     helpers::serve(|job: Job| job.run().unwrap_or_else(|error| Outcome::Failed(error.into())))
 }
 
+/// The replies and the changes of a job that has had all its keys.
+pub type Ran = Result<(Vec<Reply>, Changes), Lacking>;
+
 impl Outcome {
-    pub fn open(self) -> Result<(Vec<Reply>, Changes), Reply> {
+    pub fn open(self) -> Result<Ran, Reply> {
         match self {
             Outcome::Failed(error) => Err(error.into()),
-            Outcome::Done { replies, changes, stamp } => {
+            Outcome::Lacking(keys) => Ok(Err(Lacking(keys.into_iter().map(|key| key.0).collect()))),
+            Outcome::Done { replies, changes, messages, stamp } => {
                 let changes = changes.into_iter().map(|(index, value)| (index, value.map(Into::into)));
-                Ok((convert(replies), Changes { values: changes.collect(), stamp }))
+                Ok(Ok((convert(replies), Changes { values: changes.collect(), messages, stamp })))
             }
         }
     }
@@ -234,6 +297,10 @@ impl From<Reply> for SentReply {
             Reply::Array(items) => SentReply::Array(convert(items)),
             Reply::Pairs(items) => SentReply::Pairs(convert(items)),
             Reply::Set(items) => SentReply::Set(convert(items)),
+            Reply::Couples(items) => SentReply::Couples(convert(items)),
+            Reply::Sections(items) => SentReply::Sections(convert(items)),
+            Reply::Listing(listing) => listing.whole().into(),
+            Reply::NilArray => SentReply::NilArray,
             Reply::Marked(marker, text) => SentReply::Marked(marker, Word(text)),
             // No command on keys answers with any other kind.
             _ => SentReply::Nil,
@@ -249,6 +316,9 @@ impl From<SentReply> for Reply {
             SentReply::Integer(number) => Reply::Integer(number),
             SentReply::Bulk(Word(bytes)) => Reply::Bulk(bytes),
             SentReply::Nil => Reply::Nil,
+            SentReply::NilArray => Reply::NilArray,
+            SentReply::Couples(items) => Reply::Couples(convert(items)),
+            SentReply::Sections(items) => Reply::Sections(convert(items)),
             SentReply::Set(items) => Reply::Set(convert(items)),
             SentReply::Marked(marker, Word(text)) => Reply::Marked(marker, text),
             SentReply::Array(items) => Reply::Array(convert(items)),

@@ -2,10 +2,17 @@
 //!
 //! A script can keep a library function busy for years, or overflow its stack, and no thread can be stopped from
 //! outside. A process can: the operating system ends a helper once it has used a second of processor time.
+//!
+//! A helper reads its job, may ask questions, and writes its outcome last.
+//!
+//! ```text
+//! to it     job | an answer for each question            each of them:   length 4, little-endian | bytes
+//! from it   any number of: 1 | question       0 | outcome
+//! ```
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 
 use client::HashSlot;
@@ -14,6 +21,7 @@ use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior,
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::reply::Reply;
@@ -35,8 +43,12 @@ const STOPPED: Reply = Reply::fixed_error(
 const KILLED: Reply =
     Reply::fixed_error("UNAVAILABLE the process of a slow script was killed; nothing was changed, try again");
 
+/// What a helper has asked, and where the answer goes.
+type Question = (Vec<u8>, mpsc::Sender<Vec<u8>>);
+
 struct Order {
     job: Vec<u8>,
+    questions: UnboundedSender<Question>,
     result: oneshot::Sender<Result<Vec<u8>, Reply>>,
     /// It is held until the process has ended, even if nobody waits for that any more.
     _turn: OwnedSemaphorePermit,
@@ -50,6 +62,7 @@ pub struct Helpers {
     orders: mpsc::Sender<Order>,
     turns: Arc<Semaphore>,
     tag_queues: Box<[tokio::sync::Mutex<()>]>,
+    search_queues: Box<[tokio::sync::Mutex<()>]>,
 }
 
 impl Helpers {
@@ -59,6 +72,7 @@ impl Helpers {
             orders: mpsc::channel().0,
             turns: Arc::new(Semaphore::new(HELPERS_AT_ONCE)),
             tag_queues: (0..TAG_QUEUES).map(|_| Default::default()).collect(),
+            search_queues: (0..TAG_QUEUES).map(|_| Default::default()).collect(),
         }
     }
 
@@ -79,7 +93,7 @@ impl Helpers {
                     .thread_block()
                     .expect("the signals are valid");
                 while let Some(order) = next() {
-                    let _ = order.result.send(run_process(&order.job));
+                    let _ = order.result.send(run_process(&order.job, order.questions));
                 }
             })?;
         }
@@ -91,24 +105,59 @@ impl Helpers {
         &self.tag_queues[HashSlot::of(key).index() % TAG_QUEUES]
     }
 
+    /// Where the scripts on the tag of `key` wait for each other that keep finding new keys.
+    pub fn search_queue(&self, key: &[u8]) -> &tokio::sync::Mutex<()> {
+        &self.search_queues[HashSlot::of(key).index() % TAG_QUEUES]
+    }
+
     pub async fn turn(&self) -> Turn {
         Turn(self.turns.clone().acquire_owned().await.expect("it is never closed"))
     }
 
-    /// Has a job done.
+    /// Has a job done. An error from `answer` ends the helper.
     pub async fn run<Output: DeserializeOwned>(
         &self,
         Turn(_turn): Turn,
         job: impl Serialize,
+        answer: impl AsyncFn(&[u8]) -> Result<Vec<u8>, Reply>,
     ) -> Result<Output, Reply> {
         let job = postcard::to_stdvec(&{ job }).map_err(|_| CANNOT_START)?;
-        let (result, answer) = oneshot::channel();
-        self.orders.send(Order { job, result, _turn }).map_err(|_| CANNOT_START)?;
-        postcard::from_bytes(&answer.await.map_err(|_| CANNOT_START)??).map_err(|_| STOPPED)
+        let ((result, outcome), (questions, mut asked)) = (oneshot::channel(), unbounded_channel());
+        self.orders.send(Order { job, questions, result, _turn }).map_err(|_| CANNOT_START)?;
+        while let Some((question, asker)) = asked.recv().await {
+            _ = asker.send(answer(&question).await?);
+        }
+        postcard::from_bytes(&outcome.await.map_err(|_| CANNOT_START)??).map_err(|_| STOPPED)
     }
 }
 
-fn run_process(job: &[u8]) -> Result<Vec<u8>, Reply> {
+fn write_message(output: &mut impl Write, message: &[u8]) -> io::Result<()> {
+    output.write_all(&(message.len() as u32).to_le_bytes())?;
+    output.write_all(message)?;
+    output.flush()
+}
+
+fn read_message(input: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let mut message = vec![0; u32::from_le_bytes(length) as usize];
+    input.read_exact(&mut message).map(|()| message)
+}
+
+/// Sends the job, and passes questions on until the outcome is next. Then it closes the helper's input.
+fn converse(child: &mut Child, job: &[u8], questions: UnboundedSender<Question>) -> Option<()> {
+    let (mut input, output) = (child.stdin.take()?, child.stdout.as_mut()?);
+    write_message(&mut input, job).ok()?;
+    let mut is_question = [0];
+    while output.read_exact(&mut is_question).is_ok() && is_question == [1] {
+        let (asker, answer) = mpsc::channel();
+        questions.send((read_message(output).ok()?, asker)).ok()?;
+        write_message(&mut input, &answer.recv().ok()?).ok()?;
+    }
+    Some(())
+}
+
+fn run_process(job: &[u8], questions: UnboundedSender<Question>) -> Result<Vec<u8>, Reply> {
     // This is the running program even if its file has been replaced by another release.
     let mut command = Command::new("/proc/self/exe");
     // The environment may hold the password.
@@ -120,7 +169,7 @@ fn run_process(job: &[u8]) -> Result<Vec<u8>, Reply> {
         .stderr(Stdio::null());
     let output = command.spawn().and_then(|mut child| {
         // If the helper dies meanwhile, its status says so.
-        let _ = child.stdin.take().map(|mut input| input.write_all(job));
+        converse(&mut child, job, questions);
         child.wait_with_output()
     });
     match output {
@@ -151,9 +200,15 @@ pub fn serve<Job: DeserializeOwned, Output: Serialize>(
     }
     // That signal dumps core, and a system that pipes cores to a program ignores their limit.
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    let mut job = Vec::new();
-    io::stdin().read_to_end(&mut job)?;
+    let outcome = work(postcard::from_bytes(&read_message(&mut io::stdin())?)?);
     let mut output = io::stdout();
-    output.write_all(&postcard::to_stdvec(&work(postcard::from_bytes(&job)?))?)?;
+    output.write_all(&postcard::to_extend(&outcome, vec![0])?)?;
     Ok(output.flush()?)
+}
+
+/// Asks the gateway, from within a helper's work. It fails once that no longer waits for the outcome.
+pub fn ask(question: &[u8]) -> io::Result<Vec<u8>> {
+    io::stdout().write_all(&[1])?;
+    write_message(&mut io::stdout(), question)?;
+    read_message(&mut io::stdin())
 }

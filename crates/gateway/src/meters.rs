@@ -44,6 +44,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
 
 pub struct Meters {
     pub clients: Gauge,
+    pub ready: Gauge,
     pub evictions: Counter,
     pub slow_scripts: Counter,
     pub wrong_passwords: Counter,
@@ -60,6 +61,7 @@ impl Meters {
     pub fn new(registry: &mut Registry) -> Meters {
         let meters = Meters {
             clients: Gauge::default(),
+            ready: Gauge::default(),
             evictions: Counter::default(),
             slow_scripts: Counter::default(),
             wrong_passwords: Counter::default(),
@@ -74,6 +76,7 @@ impl Meters {
         let help = "1 if this node's clock disagrees with the pool's other nodes";
         registry.register("clock_disagrees", help, meters.clock_disagrees.clone());
         let gateway = registry.sub_registry_with_prefix("gateway");
+        gateway.register("ready", "1 if it can serve some keys, and is not stopping", meters.ready.clone());
         gateway.register("clients", "Connections that are authenticated", meters.clients.clone());
         gateway.register(
             "evictions",

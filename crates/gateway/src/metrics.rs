@@ -1,4 +1,4 @@
-//! Serves `GET /metrics` from a thread of its own, so that a scrape never runs on a node's event loop.
+//! Serves `GET /metrics` and `GET /ready` from a thread of its own, so that a scrape never runs on a node's event loop.
 //!
 //! The port has no password, so every peer is a stranger. They share that one thread and a small budget.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fabric::tcp::{StrangerBudget, accept_strangers};
 pub use prometheus_client;
+use prometheus_client::metrics::gauge::Gauge;
 pub use prometheus_client::registry::Registry;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -36,13 +37,14 @@ pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
     on_loopback.or_else(|_| text.parse()).map_err(|_| "give a port, or an address like 0.0.0.0:9400".into())
 }
 
-/// Serves `registry` until the process ends, and returns the address that it listens on.
-pub fn serve(listen: SocketAddr, registry: Registry) -> Result<SocketAddr, Error> {
+/// Serves `registry` until the process ends, and returns the address that it listens on. The node is ready while
+/// `ready` is 1, and without that always.
+pub fn serve(listen: SocketAddr, registry: Registry, ready: Option<Gauge>) -> Result<SocketAddr, Error> {
     let start = || {
         let listener = TcpListener::bind(listen)?;
         let address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
-        let run = || fabric::tcp::block_on(accept(listener, registry));
+        let run = || fabric::tcp::block_on(accept(listener, registry, ready));
         thread::Builder::new().name("metrics".into()).spawn(run)?;
         tracing::info!(%address, "serving metrics");
         Ok(address)
@@ -50,13 +52,13 @@ pub fn serve(listen: SocketAddr, registry: Registry) -> Result<SocketAddr, Error
     start().map_err(|cause| Error { listen, cause })
 }
 
-async fn accept(listener: TcpListener, registry: Registry) {
+async fn accept(listener: TcpListener, registry: Registry, ready: Option<Gauge>) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a listener can be polled");
     let registry = Rc::new(registry);
     let attend = |stream, peer: SocketAddr| {
-        let registry = registry.clone();
+        let (registry, ready) = (registry.clone(), ready.clone());
         async move {
-            if let Err(error) = answer(stream, &registry).await {
+            if let Err(error) = answer(stream, &registry, ready).await {
                 tracing::debug!(%peer, %error, "dropped a metrics request");
             }
         }
@@ -64,14 +66,19 @@ async fn accept(listener: TcpListener, registry: Registry) {
     accept_strangers(listener, SCRAPERS, || 0, attend).await;
 }
 
-async fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
+async fn answer(mut stream: TcpStream, registry: &Registry, ready: Option<Gauge>) -> io::Result<()> {
     let mut body = String::new();
-    let (status, kind) = if asks_for_metrics(&mut stream).await? {
-        prometheus_client::encoding::text::encode(&mut body, registry).map_err(io::Error::other)?;
-        ("200 OK", OPEN_METRICS)
-    } else {
-        body.push_str("try GET /metrics\n");
-        ("404 Not Found", "text/plain")
+    let (status, kind) = match &read_path(&mut stream).await?[..] {
+        "/metrics" => {
+            prometheus_client::encoding::text::encode(&mut body, registry).map_err(io::Error::other)?;
+            ("200 OK", OPEN_METRICS)
+        }
+        "/ready" if ready.as_ref().is_none_or(|gauge| gauge.get() == 1) => ("200 OK", "text/plain"),
+        "/ready" => ("503 Service Unavailable", "text/plain"),
+        _ => {
+            body.push_str("try GET /metrics or GET /ready\n");
+            ("404 Not Found", "text/plain")
+        }
     };
     let length = body.len();
     let reply = format!(
@@ -80,7 +87,8 @@ async fn answer(mut stream: TcpStream, registry: &Registry) -> io::Result<()> {
     stream.write_all(reply.as_bytes()).await
 }
 
-async fn asks_for_metrics(stream: &mut TcpStream) -> io::Result<bool> {
+/// Empty unless the request is a GET.
+async fn read_path(stream: &mut TcpStream) -> io::Result<String> {
     let mut buffer = [0; REQUEST_BYTES_MAX];
     let mut filled = 0;
     loop {
@@ -92,7 +100,7 @@ async fn asks_for_metrics(stream: &mut TcpStream) -> io::Result<bool> {
         let mut request = httparse::Request::new(&mut headers);
         if request.parse(&buffer[..filled]).map_err(io::Error::other)?.is_complete() {
             let path = request.path.and_then(|target| target.split('?').next());
-            return Ok(request.method == Some("GET") && path == Some("/metrics"));
+            return Ok(path.filter(|_| request.method == Some("GET")).unwrap_or_default().into());
         }
     }
 }
@@ -120,7 +128,7 @@ mod tests {
         let gets = Counter::<u64>::default();
         registry.register("gets", "Gets", gets.clone());
         gets.inc_by(7);
-        let address = serve(parse_address("0").unwrap(), registry).unwrap();
+        let address = serve(parse_address("0").unwrap(), registry, None).unwrap();
         assert!(address.ip().is_loopback());
 
         let _silent: Vec<_> =
@@ -133,7 +141,7 @@ mod tests {
 
     #[test]
     fn silent_connections_do_not_keep_a_scrape_waiting() {
-        let address = serve(parse_address("0").unwrap(), registry()).unwrap();
+        let address = serve(parse_address("0").unwrap(), registry(), None).unwrap();
         // Waiting for each of these to time out would take longer than a scraper waits.
         let _silent: Vec<_> = (0..120).map(|_| TcpStream::connect(address).unwrap()).collect();
         let mut scrape = TcpStream::connect(address).unwrap();

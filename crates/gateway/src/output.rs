@@ -11,7 +11,7 @@ use std::io;
 use bytes::Bytes;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::reply::{Protocol, Reply, put_map_header, put_number};
+use crate::reply::{Listing, Protocol, Reply, in_twos, put_map_header, put_number};
 use crate::store::Access;
 
 /// Encoding stops while this much waits to be written.
@@ -33,6 +33,7 @@ struct Queued {
 enum Piece {
     Reply(Reply),
     Items(std::vec::IntoIter<Reply>),
+    Pages(Box<Listing>),
     Raw(Bytes),
 }
 
@@ -114,7 +115,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         let footprint_bytes = reply_bytes + 2 * size_of::<Queued>() + size_of::<Piece>();
         self.queued_bytes += footprint_bytes;
         self.held_back_count += 1;
-        let access = (!reply.is_small()).then_some(access);
+        let access = is_droppable(&reply).then_some(access);
         self.queue.push_back(Queued { pieces: vec![Piece::Reply(reply)], protocol, footprint_bytes, access });
     }
 
@@ -137,7 +138,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         let Some(Queued { pieces, footprint_bytes, .. }) = self.queue.front_mut() else { return };
         for piece in pieces {
             let Piece::Items(items) = piece else { continue };
-            for item in items.as_mut_slice().iter_mut().filter(|item| !item.is_small()) {
+            for item in items.as_mut_slice().iter_mut().filter(|item| is_droppable(item)) {
                 let freed_bytes = replace_reply(item, Reply::DROPPED);
                 *footprint_bytes -= freed_bytes;
                 self.queued_bytes -= freed_bytes;
@@ -204,7 +205,20 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                     put_number(&mut self.buffer, b"*", items.len());
                     pieces.push(Piece::Items(items.into_iter()));
                 }
-                Some(Piece::Reply(Reply::Pairs(items))) => {
+                Some(Piece::Reply(Reply::Several(replies))) => pieces.push(Piece::Items(replies.into_iter())),
+                Some(Piece::Reply(Reply::Sections(items))) if *protocol == Protocol::Resp2 => {
+                    pieces.push(Piece::Reply(Reply::Array(in_twos(items))));
+                }
+                Some(Piece::Reply(Reply::Listing(listing))) => {
+                    listing.put_header(*protocol, &mut self.buffer);
+                    pieces.push(Piece::Pages(listing));
+                }
+                Some(Piece::Pages(mut listing)) => {
+                    if let Some(items) = listing.next_page(*protocol) {
+                        pieces.extend([Piece::Pages(listing), Piece::Items(items.into_iter())]);
+                    }
+                }
+                Some(Piece::Reply(Reply::Pairs(items) | Reply::Sections(items))) => {
                     put_map_header(&mut self.buffer, items.len() / 2, *protocol);
                     pieces.push(Piece::Items(items.into_iter()));
                 }
@@ -229,6 +243,11 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             }
         }
     }
+}
+
+/// Whether an error may take its place when memory is short. A subscriber would not know that it had missed a message.
+fn is_droppable(reply: &Reply) -> bool {
+    !reply.is_small() && !matches!(reply, Reply::Push(_) | Reply::Several(_))
 }
 
 /// Returns the memory that this frees.
@@ -258,4 +277,37 @@ fn a_large_reply_comes_out_whole_through_a_small_buffer() {
     }
     assert!(output.writer == expected);
     assert_eq!(output.held_bytes(), 0);
+}
+
+#[test]
+fn a_listing_is_made_only_as_fast_as_it_is_written() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use futures::FutureExt;
+
+    use crate::reply::Form;
+
+    for (form, protocol) in [Form::Array, Form::Set, Form::Pairs, Form::Couples]
+        .into_iter()
+        .flat_map(|form| [(form, Protocol::Resp2), (form, Protocol::Resp3)])
+    {
+        let (made, width) =
+            (Arc::new(AtomicU64::new(0)), 1 + usize::from(matches!(form, Form::Pairs | Form::Couples)));
+        let counter = made.clone();
+        let pages = move |places: std::ops::Range<u64>| {
+            counter.fetch_add(places.end - places.start, Relaxed);
+            Ok(places.flat_map(|place| vec![Reply::bulk(format!("{place:020}")); width]).collect())
+        };
+        let (reply, mut expected) = (Listing::reply(form, 30_000, 3 << 20, Arc::new(pages)), Vec::new());
+        let mut output = Output::new(Vec::new());
+        output.push(reply.clone(), protocol, Access::Read, true);
+        output.release();
+        while output.is_pending() {
+            output.write().now_or_never().unwrap();
+            assert!(made.swap(0, Relaxed) < 6000);
+        }
+        reply.encode(protocol, &mut expected);
+        assert!(output.writer == expected);
+    }
 }

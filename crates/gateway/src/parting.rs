@@ -117,6 +117,10 @@ impl Wait {
         }
     }
 
+    pub fn has_closed(&self) -> bool {
+        self.parting.is_some()
+    }
+
     pub fn has_given_up(&self) -> bool {
         matches!(self.parting, Some((Parting::GaveUp, _)))
     }

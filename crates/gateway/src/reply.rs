@@ -1,10 +1,13 @@
 //! Replies, and their bytes in RESP2 and RESP3.
 
+mod listing;
+
 use std::borrow::Cow;
 
 use bytes::Bytes;
 use client::{Error, ValueKind};
 
+pub use self::listing::{Form, Listing, in_twos};
 use crate::words::parse_integer;
 
 /// The most that MGET, KEYS or EXEC may answer.
@@ -37,9 +40,18 @@ pub enum Reply {
     /// A map, as each name followed by its value.
     Pairs(Vec<Reply>),
     Set(Vec<Reply>),
-    /// A script's double, big number or verbatim string, with its marker in RESP3. In RESP2 it is a bulk string.
+    /// Members, each followed by its score or value. In RESP3 each such couple is an array of its own.
+    Couples(Vec<Reply>),
+    /// Keys, each followed by what was found there. That is a map in RESP3, and in RESP2 each couple is an array.
+    Sections(Vec<Reply>),
+    Listing(Box<Listing>),
+    /// A double, or a script's big number or verbatim string, with its marker in RESP3. In RESP2 it is a bulk string.
     /// Also its status or error, if that is not UTF-8.
     Marked(u8, Bytes),
+    /// What a subscriber is sent. In RESP2 it is an array.
+    Push(Vec<Reply>),
+    /// Any number of replies to one command, one after the other.
+    Several(Vec<Reply>),
     /// Never sent. A script has been undone because it was too slow, and must run again in the slow lane.
     Deferred,
 }
@@ -51,6 +63,7 @@ impl Reply {
     pub const OK: Reply = Reply::Status("OK");
     pub const SYNTAX: Reply = Reply::fixed_error("ERR syntax error");
     pub const NOT_AN_INTEGER: Reply = Reply::fixed_error("ERR value is not an integer or out of range");
+    pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
     pub const BAD_CURSOR: Reply = Reply::fixed_error("ERR invalid cursor");
     pub const WRONG_TYPE: Reply =
         Reply::fixed_error("WRONGTYPE Operation against a key holding the wrong kind of value");
@@ -99,6 +112,11 @@ impl Reply {
         matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE") || text.starts_with("UNKNOWN"))
     }
 
+    /// The call may have been applied, and must not be run again.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Reply::Error(text) if text.starts_with("UNKNOWN"))
+    }
+
     /// The error of a write in several parts. Its own first word would claim that none was applied.
     pub fn partly_applied(self) -> Reply {
         let Reply::Error(cause) = self else { return self };
@@ -118,6 +136,22 @@ impl Reply {
         Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
     }
 
+    /// The same reply of one command, with no [`Listing`] in it.
+    pub fn whole(self) -> Reply {
+        match self {
+            Reply::Listing(listing) => listing.whole(),
+            Reply::Sections(items) => {
+                let items = Vec::from_iter(items.into_iter().map(Reply::whole));
+                items
+                    .iter()
+                    .find(|item| matches!(item, Reply::Error(_)))
+                    .cloned()
+                    .unwrap_or(Reply::Sections(items))
+            }
+            other => other,
+        }
+    }
+
     /// Whether an error in its place would save no memory to speak of.
     pub fn is_small(&self) -> bool {
         self.footprint_bytes() <= 1 << 10
@@ -132,9 +166,14 @@ impl Reply {
                 Reply::Text(text) | Reply::Line(text) => text.len(),
                 Reply::Bulk(bytes) | Reply::Marked(_, bytes) => bytes.len(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Deferred => 0,
-                Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) => {
-                    items.iter().map(Reply::footprint_bytes).sum()
-                }
+                Reply::Array(items)
+                | Reply::Pairs(items)
+                | Reply::Set(items)
+                | Reply::Couples(items)
+                | Reply::Sections(items)
+                | Reply::Push(items)
+                | Reply::Several(items) => items.iter().map(Reply::footprint_bytes).sum(),
+                Reply::Listing(listing) => listing.footprint_bytes,
                 Reply::Map(pairs) => pairs.iter().map(|(_, value)| 64 + value.footprint_bytes()).sum(),
             }
     }
@@ -145,6 +184,7 @@ impl Reply {
             Reply::Status(text) => put_line(out, b"+", text.as_bytes()),
             Reply::Line(text) => put_line(out, b"+", text.as_bytes()),
             Reply::Deferred => unreachable!("whoever runs a script sends it on to the slow lane"),
+            Reply::Listing(listing) => listing.whole().encode(protocol, out),
             Reply::Error(text) => put_line(out, b"-", text.as_bytes()),
             Reply::Integer(number) => put_number(out, b":", *number),
             Reply::Bulk(bytes) => put_bulk(out, bytes),
@@ -156,7 +196,9 @@ impl Reply {
             Reply::Nil | Reply::NilArray if resp3 => put_line(out, b"_", b""),
             Reply::Nil => put_number(out, b"$", -1),
             Reply::NilArray => put_number(out, b"*", -1),
-            Reply::Array(items) => {
+            Reply::Couples(items) if resp3 => put_couples(out, items, protocol),
+            Reply::Sections(items) if !resp3 => put_couples(out, items, protocol),
+            Reply::Array(items) | Reply::Couples(items) => {
                 put_number(out, b"*", items.len());
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
@@ -168,11 +210,16 @@ impl Reply {
             Reply::Marked(b'=', text) => put_bulk(out, &text[4..]),
             Reply::Marked(marker, text) if resp3 || b"+-".contains(marker) => put_line(out, &[*marker], text),
             Reply::Marked(_, text) => put_bulk(out, text),
+            Reply::Several(replies) => replies.iter().for_each(|reply| reply.encode(protocol, out)),
+            Reply::Push(items) => {
+                put_number(out, if resp3 { b">" } else { b"*" }, items.len());
+                items.iter().for_each(|item| item.encode(protocol, out));
+            }
             Reply::Set(items) => {
                 put_number(out, if resp3 { b"~" } else { b"*" }, items.len());
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
-            Reply::Pairs(items) => {
+            Reply::Pairs(items) | Reply::Sections(items) => {
                 put_map_header(out, items.len() / 2, protocol);
                 items.iter().for_each(|item| item.encode(protocol, out));
             }
@@ -237,6 +284,14 @@ fn put_line(out: &mut Vec<u8>, marker: &[u8], text: &[u8]) {
 #[inline]
 pub fn put_number(out: &mut Vec<u8>, marker: &[u8], number: impl itoa::Integer) {
     put_line(out, marker, itoa::Buffer::new().format(number).as_bytes());
+}
+
+fn put_couples(out: &mut Vec<u8>, items: &[Reply], protocol: Protocol) {
+    put_number(out, b"*", items.len() / 2);
+    for couple in items.chunks(2) {
+        put_number(out, b"*", 2);
+        couple.iter().for_each(|item| item.encode(protocol, out));
+    }
 }
 
 pub fn put_map_header(out: &mut Vec<u8>, pairs: usize, protocol: Protocol) {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock};
 
@@ -16,6 +17,11 @@ use indexmap::IndexMap;
 const BYTES_MAX: usize = 16 << 20;
 /// What a script costs beyond its source.
 const OVERHEAD_BYTES: usize = 256;
+/// A serving thread compiles a shorter source itself. For a longer one the compiler could take seconds, and a constant
+/// could be much longer than the strings that the interpreter's watch calls short.
+pub const COMPILED_SOURCE_BYTES: RangeInclusive<usize> = 8 << 10..=64 << 10;
+/// Bytecode is kept only if it is at most so many times as long as its source.
+pub const BYTECODE_FACTOR_MAX: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest([u8; 20]);
@@ -43,6 +49,8 @@ pub struct Script {
     pub source: Bytes,
     /// Set once SCRIPT has had to find out.
     pub compiles: OnceLock<bool>,
+    /// Of a long script, once the compiler's thread has come to it. It is empty if that has failed.
+    pub bytecode: Arc<OnceLock<Bytes>>,
     /// It has been looked up since it was last the oldest.
     is_in_use: AtomicBool,
 }
@@ -53,8 +61,15 @@ impl Script {
             digest: Digest::of(source),
             source: source.clone(),
             compiles: OnceLock::new(),
+            bytecode: Arc::default(),
             is_in_use: false.into(),
         }
+    }
+
+    /// With the most that its bytecode may take.
+    fn held_bytes(&self) -> usize {
+        let may_have_bytecode = COMPILED_SOURCE_BYTES.contains(&self.source.len());
+        OVERHEAD_BYTES + self.source.len() * if may_have_bytecode { 1 + BYTECODE_FACTOR_MAX } else { 1 }
     }
 }
 
@@ -78,14 +93,14 @@ impl Cache {
         if self.scripts.insert(script.digest, script.clone()).is_some() {
             return;
         }
-        self.held_bytes += script.source.len() + OVERHEAD_BYTES;
+        self.held_bytes += script.held_bytes();
         while self.held_bytes > BYTES_MAX
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             if self.scripts[&oldest].is_in_use.swap(false, Relaxed) {
                 self.oldest_first.push_back(oldest);
             } else if let Some(oldest) = self.scripts.remove(&oldest) {
-                self.held_bytes -= oldest.source.len() + OVERHEAD_BYTES;
+                self.held_bytes -= oldest.held_bytes();
             }
         }
         self.oldest_first.push_back(script.digest);

@@ -14,7 +14,7 @@ use crate::words::{is_flush_mode, lowercase};
 pub async fn run(store: &Store, cache: &mut CacheDraft, words: &[Bytes], began_at: Time) -> Answer {
     Ok(match (&lowercase(&words[1])[..], &words[2..]) {
         (b"load", [source]) => {
-            let script = scripts::of_source(cache, source)?;
+            let script = scripts::of_source(cache, source);
             match syntax_error(store, cache, &script, began_at).await? {
                 Some(error) if scripts::may_compile_in_redis(&error) => return Err(error),
                 Some(error) => error,

@@ -1,9 +1,12 @@
 //! Who a connection's client is, and what it has asked to be remembered.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::activity::{Client, Registration};
 use crate::cluster::KnownMap;
+use crate::mesh::{Mailbox, Subscription};
 use crate::reply::Protocol;
 use crate::shared::Shared;
 use crate::store::Store;
@@ -18,6 +21,10 @@ pub struct Session {
     pub is_from_lobby: bool,
     pub quitting: bool,
     pub known_map: KnownMap,
+    /// Present while it has subscribed to something.
+    pub subscription: Option<Box<Subscription>>,
+    /// The running command has changed that, and other gateways may not know yet.
+    pub has_unconfirmed_subscriptions: bool,
 }
 
 impl Session {
@@ -33,6 +40,8 @@ impl Session {
             registration,
             protocol: Protocol::default(),
             quitting: false,
+            subscription: None,
+            has_unconfirmed_subscriptions: false,
         }
     }
 
@@ -44,9 +53,21 @@ impl Session {
         &self.store.worker.shared
     }
 
+    #[inline]
+    pub fn mailbox(&self) -> Option<&Arc<Mailbox>> {
+        self.subscription.as_ref().map(|subscription| &subscription.mailbox)
+    }
+
+    /// Whether it has subscribed in RESP2, and so may do little else.
+    #[inline]
+    pub fn is_subscriber(&self) -> bool {
+        self.subscription.is_some() && self.protocol == Protocol::Resp2
+    }
+
     pub fn reset(&mut self) {
         self.authenticated = self.shared().password.is_none();
         self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
+        self.subscription = None;
     }
 }

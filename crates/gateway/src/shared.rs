@@ -14,6 +14,7 @@ use crate::door::Door;
 use crate::guesses::Guesses;
 use crate::helpers::Helpers;
 use crate::homes::Homes;
+use crate::mesh::Mesh;
 use crate::meters::Meters;
 
 /// Enough for any command on one or two keys.
@@ -72,6 +73,7 @@ pub struct Shared {
     pub door: Arc<Door>,
     pub meters: Meters,
     pub activity: Activity,
+    pub mesh: Arc<Mesh>,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
     pub stopping: AtomicBool,
     /// How often a thread has found its pool made anew. Versions of two pools cannot be compared.

@@ -18,6 +18,10 @@ const STEPS_PER_SLICE: usize = 128;
 pub struct Task {
     /// Whether the thread's ticks wake it.
     pub is_busy: Cell<bool>,
+    /// Its command waits for other clients, and not for the pool.
+    pub is_blocked: Cell<bool>,
+    /// When such a wait last ended. No time before that counts against a command.
+    pub unblocked_at: Cell<Time>,
     has_tick: Cell<bool>,
     waker: RefCell<Option<Waker>>,
     slice_began_at: Cell<Option<Time>>,

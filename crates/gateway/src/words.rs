@@ -5,12 +5,26 @@ use smallvec::SmallVec;
 
 /// What a word costs beyond its bytes, so that a million empty ones are not free.
 pub const WORD_OVERHEAD_BYTES: usize = 96;
-const NAME_BYTES_MAX: usize = 16;
+const NAME_BYTES_MAX: usize = 24;
 /// The length of `i64::MIN`.
 const INTEGER_BYTES_MAX: usize = 20;
 
 pub fn footprint_bytes(words: &[Bytes]) -> usize {
     words.iter().map(|word| word.len() + WORD_OVERHEAD_BYTES).sum()
+}
+
+/// Has serde send a word in one piece, where a `Vec` would go byte by byte.
+pub mod whole {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(word: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(word)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Bytes::copy_from_slice)
+    }
 }
 
 /// An integer as Redis reads one: no plus sign, spaces or leading zeros.
@@ -25,7 +39,9 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
 /// A name or an option, ready to be matched. A word that is too long to be either comes out empty.
 pub fn lowercase(word: &[u8]) -> SmallVec<[u8; NAME_BYTES_MAX]> {
     let word = if word.len() <= NAME_BYTES_MAX { word } else { &[] };
-    word.iter().map(u8::to_ascii_lowercase).collect()
+    let mut copy = SmallVec::from_slice(word);
+    copy.make_ascii_lowercase();
+    copy
 }
 
 /// The same for an option, which Redis reads as a string of C.

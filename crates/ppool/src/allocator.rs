@@ -13,7 +13,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -21,7 +21,8 @@ use mimalloc::MiMalloc;
 
 #[global_allocator]
 static ALLOCATOR: Watchful = Watchful;
-static LIMIT_BYTES: OnceLock<u64> = OnceLock::new();
+/// 0 unless memory is given back.
+static LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     /// What this thread has allocated in large blocks since it last looked.
@@ -75,7 +76,7 @@ unsafe impl GlobalAlloc for Watchful {
 #[inline]
 fn note(block_bytes: usize) {
     if block_bytes >= LARGE_BLOCK_BYTES
-        && let Some(&limit_bytes) = LIMIT_BYTES.get()
+        && let limit_bytes @ 1.. = LIMIT_BYTES.load(Relaxed)
     {
         UNSEEN_BYTES.set(UNSEEN_BYTES.get() + block_bytes);
         if UNSEEN_BYTES.get() >= LOOK_EVERY_BYTES {
@@ -105,13 +106,15 @@ pub fn keep_freed_memory() {
 
 /// From now on, freed memory is given back whenever the process has more than `limit_bytes`. Call it before there is
 /// another thread.
-pub fn give_back_beyond(limit_bytes: u64) -> io::Result<()> {
+pub fn give_back_beyond(limit_bytes: Box<dyn Fn() -> u64 + Send>) -> io::Result<()> {
     // SAFETY: as above.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, ONE_DAY) };
-    LIMIT_BYTES.get_or_init(|| limit_bytes);
+    LIMIT_BYTES.store(limit_bytes(), Relaxed);
     let watch = move || {
-        while let Some(resident_bytes) = look(limit_bytes) {
-            thread::sleep(if resident_bytes > limit_bytes / 2 { LOOK_CLOSELY_EVERY } else { LOOK_EVERY });
+        while let Some(resident_bytes) = look(LIMIT_BYTES.load(Relaxed)) {
+            let is_close = resident_bytes > LIMIT_BYTES.load(Relaxed) / 2;
+            thread::sleep(if is_close { LOOK_CLOSELY_EVERY } else { LOOK_EVERY });
+            LIMIT_BYTES.store(limit_bytes(), Relaxed);
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)

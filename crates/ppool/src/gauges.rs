@@ -63,7 +63,7 @@ pub fn publish(
     let mut sample = move || Vec::from_iter(of_node().into_iter().chain(of_pool(health())));
     let (mut registry, latest) = (metrics::registry(), Arc::new(Latest(Mutex::new(sample()))));
     registry.register_collector(Box::new(latest.clone()));
-    metrics::serve(listen, registry)?;
+    metrics::serve(listen, registry, None)?;
     tokio::task::spawn_local(async move {
         loop {
             tokio::time::sleep(REFRESH).await;

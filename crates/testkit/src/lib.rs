@@ -31,10 +31,13 @@ pub use crate::pool::Pool;
 pub use crate::ports::{free_address, reserve_address};
 pub use crate::process::{Process, is_running, signal};
 pub use crate::redis::{Redis, Reply, Wire, key, value};
-pub use crate::tools::{etcd_command, has_etcd, installed};
+pub use crate::tools::{etcd_command, has_etcd, has_valkey, installed, valkey_command};
 
 /// Only so that a broken pool fails its test rather than hanging it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Too much for a serving thread on any machine, so a script that has it goes to the slow lane.
+pub const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

@@ -31,3 +31,13 @@ pub fn etcd_command(directory: &str, url: &str) -> Command {
     etcd.process_group(0);
     etcd
 }
+
+pub fn has_valkey() -> bool {
+    installed("Valkey", &["valkey-server", "--version"]).is_some()
+}
+
+pub fn valkey_command(directory: &str, address: &str) -> Command {
+    let (mut valkey, (host, port)) = (Command::new("valkey-server"), address.rsplit_once(':').unwrap());
+    valkey.args(["--bind", host, "--port", port, "--save", "", "--dir", directory]);
+    valkey
+}

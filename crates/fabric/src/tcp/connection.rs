@@ -43,11 +43,16 @@ impl Connector {
     }
 
     pub async fn connect(&self, address: &str) -> Result<(Connection, Welcome), Failure> {
-        let outcome = self.connect_as(&self.credentials, address).await;
+        self.connect_to(address, address).await
+    }
+
+    /// Whoever answers at `address` must go by `name`.
+    pub async fn connect_to(&self, address: &str, name: &str) -> Result<(Connection, Welcome), Failure> {
+        let outcome = self.connect_as(&self.credentials, address, name).await;
         if let Err(Failure::Rejected(_)) = outcome
             && let Some(former) = self.credentials.former()
         {
-            return Box::pin(self.connect_as(&former, address)).await;
+            return Box::pin(self.connect_as(&former, address, name)).await;
         }
         outcome
     }
@@ -56,6 +61,7 @@ impl Connector {
         &self,
         credentials: &Credentials,
         address: &str,
+        name: &str,
     ) -> Result<(Connection, Welcome), Failure> {
         let found = names::resolve(address, STAGE_LIMIT).await?;
         let mut socket = in_time(async { Ok(names::dial(&found).await?) }).await?;
@@ -75,7 +81,7 @@ impl Connector {
                 Box::new(stream)
             }
         };
-        let (welcome, signer, verifier) = in_time(handshake.finish_as_server(&mut *stream, address)).await?;
+        let (welcome, signer, verifier) = in_time(handshake.finish_as_server(&mut *stream, name)).await?;
         Ok((Connection { stream, signer, verifier }, welcome))
     }
 }

@@ -29,7 +29,7 @@ use super::stream::Stream;
 use crate::pool_file::{PoolFile, Secret};
 use crate::wire::{self, BootId, Greeting};
 
-const MAGIC: &[u8; 8] = b"PPOOLBOX";
+pub(super) const MAGIC: &[u8; 8] = b"PPOOLBOX";
 const HELLO_BYTES: usize = 43;
 const WELCOME_BYTES: usize = 39;
 const PROOF_BYTES: usize = 32;

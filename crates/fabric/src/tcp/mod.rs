@@ -7,7 +7,7 @@
 //! are what a thread needs to run all this.
 //!
 //! A box that is reached by [RDMA](crate::rdma) gets a `card_driver` instead, and the socket carries only a
-//! `conversation` with its agent.
+//! `conversation` with its agent. So does one between two gateways, which `peering` opens.
 
 mod card_driver;
 mod connection;
@@ -19,6 +19,7 @@ mod host;
 mod inbox;
 mod mac;
 mod names;
+mod peering;
 mod poll_report;
 mod quota;
 mod rounds;
@@ -31,12 +32,13 @@ mod tasks;
 mod timer;
 
 pub use self::connection::{Accepted, AcceptedSocket, Acceptor, Connection, tune_for_latency};
-pub use self::conversation::Conversation;
+pub use self::conversation::{Conversation, Hearer, Speaker};
 pub use self::cores::{expect_more, pin_thread, share_core, spin_under_load};
 pub use self::handshake::Welcome;
 pub use self::host::host;
 pub use self::inbox::{Frames, Inbox};
 pub use self::mac::{Signer, TAG_BYTES, Verifier};
+pub use self::peering::Peering;
 pub use self::poll_report::{POLL_REPORT_VARIABLE, report_polls_in};
 pub use self::rounds::send_in_rounds;
 pub use self::runtime::block_on;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
+use futures::task::AtomicWaker;
 
 use super::lock;
 
@@ -28,6 +29,9 @@ pub struct Client {
     name: Mutex<Bytes>,
     last_command: AtomicU8,
     last_active_s: AtomicU64,
+    is_killed: AtomicBool,
+    /// Wakes the task that serves it, when it is killed.
+    pub waker: AtomicWaker,
 }
 
 /// Keeps a client on the list for as long as it lives.
@@ -43,6 +47,8 @@ impl Clients {
             address,
             connected_at: now,
             name: Mutex::default(),
+            is_killed: false.into(),
+            waker: AtomicWaker::new(),
             last_command: AtomicU8::new(u8::MAX),
             last_active_s: AtomicU64::new(now.as_secs()),
         });
@@ -52,7 +58,7 @@ impl Clients {
     }
 
     pub fn list(&self) -> Vec<Arc<Client>> {
-        lock(&self.by_id).values().cloned().collect()
+        lock(&self.by_id).values().filter(|client| !client.is_killed()).cloned().collect()
     }
 
     /// How many there have been since the start.
@@ -68,6 +74,15 @@ impl Drop for Registration {
 }
 
 impl Client {
+    pub fn kill(&self) {
+        self.is_killed.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    pub fn is_killed(&self) -> bool {
+        self.is_killed.load(Relaxed)
+    }
+
     pub fn name(&self) -> Bytes {
         lock(&self.name).clone()
     }

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use client::internal::{Roster, Share};
-use client::{Error, HashSlot, Server};
+use client::{Error, HashSlot};
 use fabric::{Host, Time};
 
 pub use self::known_map::KnownMap;
@@ -135,38 +135,41 @@ impl Cluster {
         let State { map, overlap, .. } = &mut *self.state();
         overlap.note_page(map, share);
     }
+}
 
-    /// Shows this gateway to the others, and keeps its map up to date, until it is told to stop. It takes no new
-    /// connections then, so the others must take its hash slots, however long its own clients keep it.
-    pub async fn take_part(
-        &self,
-        host: &(dyn Host + 'static),
-        server: Server,
-        is_stopping: impl Fn() -> bool,
-    ) {
-        let mut roster = Roster::new(server);
-        let mut card = self.map().own().clone();
-        let mut beats_out = 0;
-        while !is_stopping() {
-            let partitions_out = roster.partitions_out_of_reach();
-            beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(beats_out + 1) } else { 0 };
-            card.partitions_out = if beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
-            self.state().show(&mut card);
-            let others: Option<Vec<Card>> = match roster.beat(&card).await {
-                Some(others) => Some(others.into_iter().cloned().collect()),
-                // It reaches no box. Its clients can do no worse with the gateways that it last knew.
-                None if card.partitions_out > 0 => Some(self.map().others().cloned().collect()),
-                None => None,
-            };
-            if let Some(others) = others {
-                let map = SlotMap::new(card.clone(), others).succeeding(&self.map());
-                if std::mem::replace(&mut card.map_digest, map.digest()) != map.digest() {
-                    tracing::info!(gateways = map.gateways().len(), "the cluster has changed");
-                }
-                self.state().follow(Arc::new(map));
-            }
-            host.sleep(Roster::<Card>::BEAT).await;
+/// A gateway's part in the cluster, from one beat of the roster to the next.
+pub struct Member<'a> {
+    cluster: &'a Cluster,
+    card: Card,
+    beats_out: u32,
+}
+
+impl Member<'_> {
+    pub fn new(cluster: &Cluster) -> Member<'_> {
+        Member { cluster, card: cluster.map().own().clone(), beats_out: 0 }
+    }
+
+    pub fn next_card(&mut self, partitions_out: u32) -> Card {
+        self.beats_out = if partitions_out > 0 { BEATS_UNTIL_SAID.min(self.beats_out + 1) } else { 0 };
+        self.card.partitions_out = if self.beats_out == BEATS_UNTIL_SAID { partitions_out } else { 0 };
+        self.cluster.state().show(&mut self.card);
+        self.card.clone()
+    }
+
+    /// Makes a map of the cards of the `others`, if any box has shown them.
+    pub fn follow(&mut self, others: Option<Vec<Card>>) {
+        let Member { cluster, card, .. } = self;
+        let others = match others {
+            Some(others) => others,
+            // It reaches no box. Its clients can do no worse with the gateways that it last knew.
+            None if card.partitions_out > 0 => cluster.map().others().cloned().collect(),
+            None => return,
+        };
+        let map = SlotMap::new(card.clone(), others).succeeding(&cluster.map());
+        if std::mem::replace(&mut card.map_digest, map.digest()) != map.digest() {
+            tracing::info!(gateways = map.gateways().len(), "the cluster has changed");
         }
+        cluster.state().follow(Arc::new(map));
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub type Origin = u32;
 
 /// What a gateway tells the others.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     /// Where clients reach it.
     pub host: String,

@@ -12,6 +12,7 @@ use crate::session::Session;
 use crate::words::lowercase;
 
 const SLOW_THRESHOLD: &str = "slowlog-log-slower-than";
+const EVENTS: &str = "notify-keyspace-events";
 
 /// What tools ask for, in the terms that come nearest to the truth.
 const FIXED_SETTINGS: [(&str, &str); 7] = [
@@ -46,6 +47,19 @@ pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
     }
 }
 
+/// [`config`], where it may wait for the other gateways. In a transaction it may not.
+pub async fn for_whole_pool(session: &mut Session, words: &[Bytes]) -> Answer {
+    let reply = config(session, words)?;
+    let worker = &session.store.worker;
+    let sets_events = reply == Reply::OK && words[2..].iter().step_by(2).any(|name| name_in(name) == EVENTS);
+    if sets_events && !worker.shared.mesh.spread_events(&*worker.host).await {
+        return Err(Reply::fixed_error(
+            "UNKNOWN this gateway has the setting, but others may not have it yet",
+        ));
+    }
+    Ok(reply)
+}
+
 fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let globs =
         patterns.iter().map(|word| Glob::new(&word.to_ascii_lowercase())).collect::<Result<Vec<_>, _>>()?;
@@ -58,6 +72,7 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
     let fixed = FIXED_SETTINGS.map(|(name, value)| (name, Reply::bulk(value)));
     let settings =
         fixed.into_iter().chain(numbers.map(|(name, value)| (name, Reply::bulk(value.to_string()))));
+    let settings = settings.chain([(EVENTS, Reply::bulk(shared.mesh.events().to_string()))]);
     let pair_if_wanted = |(name, value): (&'static str, Reply)| {
         let pattern = &patterns[globs.iter().position(|glob| glob.matches(name.as_bytes()))?];
         // Redis answers a plain name as its client has spelt it.
@@ -69,17 +84,24 @@ fn get(session: &Session, patterns: &[Bytes]) -> Answer {
 
 fn set(session: &Session, settings: &[Bytes]) -> Answer {
     let (pairs, []) = settings.as_chunks() else { return Err(Reply::SYNTAX) };
-    let mut threshold_us = None;
+    let (mut threshold_us, mut events) = (None, None);
     for [name, value] in pairs {
         let name = name_in(name);
         check_changeable(&name)?;
         if name == SLOW_THRESHOLD {
             // A negative one turns the log off.
             threshold_us = Some(integer(value)?.max(-1) as u64);
+        } else if name == EVENTS {
+            let bad =
+                |why| format!("ERR CONFIG SET failed (possibly related to argument '{EVENTS}') - {why}");
+            events = Some(String::from_utf8_lossy(value).parse().map_err(bad).map_err(Reply::error)?);
         }
     }
     if let Some(threshold_us) = threshold_us {
         session.shared().activity.slow_log.threshold_us.store(threshold_us, Relaxed);
+    }
+    if let Some(events) = events {
+        session.shared().mesh.set_events(events, session.store.worker.host.unix_ms());
     }
     Ok(Reply::OK)
 }
@@ -90,8 +112,10 @@ fn name_in(word: &Bytes) -> String {
 
 fn check_changeable(name: &str) -> Result<(), Reply> {
     // These choose among Redis's encodings of a value, which no command here can tell apart.
-    let is_about_encodings = name.contains("-max-ziplist-") || name.contains("-max-listpack-");
-    if name == SLOW_THRESHOLD || is_about_encodings {
+    let is_about_encodings = ["-max-ziplist-", "-max-listpack-", "-max-intset-", "-compress-depth"]
+        .iter()
+        .any(|it| name.contains(it));
+    if name == SLOW_THRESHOLD || name == EVENTS || is_about_encodings {
         return Ok(());
     }
     Err(Reply::error(format!("ERR CONFIG SET cannot change '{name}'; see `ppool gateway --help`")))

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use client::Expiry;
 use client::internal::expiry_at_ms;
 
+use super::hashes::{own_deadline, set_own_deadline};
 use crate::draft::Draft;
 use crate::reply::{Answer, Reply, integer, quoted};
 use crate::words::{lowercase, option_name, up_to_zero};
@@ -37,8 +38,8 @@ impl Clock {
         }
     }
 
-    /// The time from which this clock counts. A call that asks for the present time and then writes nothing takes
-    /// one more round trip, so only a clock that needs it asks.
+    /// The time from which this clock counts. A call that asks for the present time must have its clock checked,
+    /// so only a clock that needs it asks.
     pub fn read(self, draft: &Draft) -> u64 {
         if self.from_now { draft.start_ms() } else { 0 }
     }
@@ -53,8 +54,14 @@ impl Clock {
         if self.from_now { now_ms as i64 } else { 0 }
     }
 
+    /// A field's deadline as this clock tells it.
+    pub fn rounded_up(self, draft: &Draft, deadline_ms: u64) -> i64 {
+        let origin_ms = if self.from_now { draft.unix_ms() } else { 0 };
+        deadline_ms.saturating_sub(origin_ms).div_ceil(self.unit_ms as u64) as i64
+    }
+
     /// A deadline in Unix milliseconds. Any time before 1970 comes out as 0.
-    fn deadline_ms(self, time: i64, now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
+    pub fn deadline_ms(self, time: i64, now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
         match time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add(self.origin_ms(now_ms))) {
             Some(deadline_ms @ ..=DEADLINE_MS_MAX) => Ok(deadline_ms.max(0) as u64),
             // Beyond this it overflows once the present time is added.
@@ -76,12 +83,12 @@ fn invalid_time(command: &[u8]) -> Reply {
     Reply::error(format!("ERR invalid expire time in '{}' command", quoted(&lowercase(command))))
 }
 
-pub fn set_deadline(draft: &mut Draft, key: &[u8], deadline_ms: Option<u64>) {
+pub fn set_deadline(draft: &mut Draft, key: &[u8], deadline_ms: Option<u64>) -> Result<(), Reply> {
     if draft.has_passed(deadline_ms) {
         draft.delete(key);
-    } else {
-        draft.expire(key, deadline_ms);
+        return Ok(());
     }
+    set_own_deadline(draft, key, deadline_ms)
 }
 
 const UNSUPPORTED: &str = "ERR Unsupported option ";
@@ -112,20 +119,22 @@ pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     }
     let time = integer(&words[2])?;
     clock.deadline_ms(time, 0, &words[0])?;
-    let Some(item) = draft.get(&words[1]) else { return Ok(false.into()) };
+    if !draft.contains(&words[1]) {
+        return Ok(false.into());
+    }
     let new_ms = clock.deadline_ms(time, clock.read(draft), &words[0])?;
-    let refused = match item.expires_at_ms {
+    let refused = match own_deadline(draft, &words[1])? {
         None => if_some || if_later,
         Some(old_ms) => if_none || (if_later && new_ms <= old_ms) || (if_sooner && new_ms >= old_ms),
     };
     if !refused {
-        set_deadline(draft, &words[1], Some(new_ms));
+        set_deadline(draft, &words[1], Some(new_ms))?;
     }
     Ok((!refused).into())
 }
 
 pub fn tell(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
-    Ok(Reply::Integer(match draft.get(&words[1]).map(|item| item.expires_at_ms) {
+    Ok(Reply::Integer(match draft.contains(&words[1]).then_some(own_deadline(draft, &words[1])?) {
         None => -2,
         Some(None) => -1,
         Some(Some(deadline_ms)) => {
@@ -137,6 +146,9 @@ pub fn tell(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
 }
 
 pub fn persist(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let expiring = draft.get(&words[1]).is_some_and(|item| item.expires_at_ms.is_some());
-    Ok((expiring && draft.expire(&words[1], None)).into())
+    let expiring = own_deadline(draft, &words[1])?.is_some();
+    if expiring {
+        set_own_deadline(draft, &words[1], None)?;
+    }
+    Ok(expiring.into())
 }

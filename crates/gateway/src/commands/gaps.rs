@@ -3,7 +3,7 @@
 //! A transaction runs the commands that name no keys after it has committed. So one of these forms is refused as it is
 //! queued, or its error would come when the writes beside it have been applied.
 
-use super::{Request, config, local};
+use super::{Request, config, inspect, local};
 use crate::reply::Reply;
 use crate::words::{lowercase, parse_integer};
 
@@ -17,6 +17,7 @@ pub fn check_supported(Request { command, words, .. }: &Request) -> Result<(), R
         ("client", b"list", b"type" | b"id") | ("command", b"list", b"filterby") => {
             Err(Reply::fixed_error("ERR this gateway's lists have no filters"))
         }
+        ("client", b"tracking", b"on") => Err(inspect::NO_TRACKING),
         ("client" | "hello", ..) => {
             let mut names = words.windows(2).filter(|pair| pair[0].eq_ignore_ascii_case(b"setname"));
             names.try_for_each(|pair| local::check_name_length(&pair[1]))

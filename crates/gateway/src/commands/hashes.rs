@@ -1,103 +1,106 @@
-//! Commands on hashes. A hash is [one value](types::flat), so every change rewrites it, and it holds at most 1 MiB.
+//! Commands on hashes.
 
 use bytes::Bytes;
-use client::{VALUE_BYTES_MAX, ValueKind};
-use indexmap::IndexMap;
-use types::flat::{self, Named, pair_bytes, pairs_in, put_pair};
+use client::{Start, ValueKind};
+use tree::Pair;
+use types::{Hash, Result as Typed};
 
+use super::collections::{self, Stretch, bulk_or_nil, bulks, number};
 use super::floats::{BEYOND_FLOATS, Float};
-use super::strings::OVERFLOW;
 use crate::draft::{Draft, Value};
-use crate::glob::{self, Glob};
-use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::words::{WORD_OVERHEAD_BYTES, lowercase, option_name, parse_cursor, parse_integer};
+use crate::reply::{Answer, Form, Reply, integer, quoted};
+use crate::words::{lowercase, parse_integer};
 
-pub const TOO_LARGE: Reply = Reply::fixed_error("ERR a hash holds at most 1 MiB; split it over several keys");
-pub const IN_A_TREE: Reply = Reply::fixed_error(
-    "ERR the library has made this a large hash, or given its fields deadlines; only the library can read or change its fields",
-);
+/// The key's value if that is a flat hash, and an empty one if the key is absent.
+fn flat(draft: &mut Draft, key: &[u8]) -> Option<Value> {
+    draft.get_kind(key, ValueKind::HASH).ok().map(Option::unwrap_or_default)
+}
 
-type Fields = IndexMap<Bytes, Bytes>;
+/// Ends the fields whose time has come, in a hash that has deadlines. Even a read stores that.
+fn lapse(draft: &mut Draft, key: &[u8]) -> Result<(), Reply> {
+    let now_ms = draft.passed_ms();
+    let next_ms = change_as_it_is(draft, key, |hash| hash.lapse(now_ms))?;
+    // This refuses the run if some clock has reached that.
+    draft.has_passed(next_ms);
+    Ok(())
+}
 
-/// The stored form of a hash. No field may come twice.
-pub fn encode_hash<Word: AsRef<[u8]>>(fields: impl IntoIterator<Item = (Word, Word)>) -> Bytes {
-    let mut encoded = Vec::new();
-    for (field, value) in fields {
-        put_pair(&mut encoded, field.as_ref(), Some(value.as_ref()));
+/// False for any other type too, and for a root that is damaged.
+fn has_deadlines(draft: &mut Draft, key: &[u8]) -> bool {
+    draft.kind(key) == Some(ValueKind::COLLECTION)
+        && collections::read(draft, key, |held| Ok(Hash::open(held, &[])?.has_deadlines())) == Ok(true)
+}
+
+/// The number of all fields if some have a deadline, and otherwise 0. It changes whenever any lapses.
+pub fn count_if_expiring(draft: &mut Draft, key: &[u8]) -> u64 {
+    if has_deadlines(draft, key) { read(draft, key, |hash| hash.count()).unwrap_or(0) } else { 0 }
+}
+
+/// The deadline that a key of any type was given. A hash may be stored with that of its last field instead.
+pub fn own_deadline(draft: &mut Draft, key: &[u8]) -> Result<Option<u64>, Reply> {
+    let stored_ms = draft.deadline_ms(key);
+    if stored_ms.is_none() || !has_deadlines(draft, key) {
+        return Ok(stored_ms);
     }
-    encoded.into()
+    collections::read(draft, key, |held| Ok(Hash::open(held, &[])?.own_deadline(stored_ms)))
 }
 
-/// The fields of a stored hash, with their values.
-fn decode_hash(encoded: Bytes) -> impl Iterator<Item = (Bytes, Bytes)> {
-    let share = |(field, value)| (encoded.slice_ref(field), encoded.slice_ref(value));
-    Vec::from_iter(pairs_in(&encoded).map(share)).into_iter()
-}
-
-/// An absent key is a hash without fields.
-fn read(draft: &mut Draft, key: &[u8]) -> Result<Bytes, Reply> {
-    if draft.kind(key) == Some(ValueKind::COLLECTION) && draft.type_name(key)? == "hash" {
-        return Err(IN_A_TREE);
+pub fn set_own_deadline(draft: &mut Draft, key: &[u8], mut deadline_ms: Option<u64>) -> Result<(), Reply> {
+    if has_deadlines(draft, key) {
+        deadline_ms =
+            collections::change(draft, key, |held| Hash::open(held, &[])?.key_deadline(deadline_ms))?;
     }
-    let stored = draft.get_kind(key, ValueKind::HASH)?.unwrap_or_default().bytes;
-    // This stands for the time that it takes to go through the hash, and for one copy of it.
-    Ok(if draft.spend(stored.len()) { stored } else { Bytes::new() })
+    draft.expire(key, deadline_ms);
+    Ok(())
 }
 
-fn read_all(draft: &mut Draft, key: &[u8]) -> Result<Fields, Reply> {
-    let stored = read(draft, key)?;
-    let is_affordable = draft.spend(pairs_in(&stored).count() * WORD_OVERHEAD_BYTES);
-    Ok(if is_affordable { decode_hash(stored).collect() } else { Fields::new() })
-}
-
-fn value_in<'a>(stored: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
-    pairs_in(stored).find(|(field, _)| *field == wanted).map(|(_, value)| value)
-}
-
-fn read_one(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Bytes>, Reply> {
-    let stored = read(draft, &words[1])?;
-    Ok(value_in(&stored, &words[2]).map(|value| stored.slice_ref(value)))
-}
-
-/// Each stored field is only compared with a single name, but looked up among several. This stands for that time.
-fn can_search(draft: &mut Draft, stored: &[u8], named: &Named) -> bool {
-    draft.spend(if named.len() > 1 { 2 * stored.len() } else { 0 })
-}
-
-/// Sets the named fields, and removes those without a value. Returns how many of them the hash had.
-///
-/// Keeps the key's deadline. A hash that has lost its last field is deleted.
-fn change(draft: &mut Draft, key: &[u8], stored: &[u8], named: Named) -> Result<usize, Reply> {
-    let new_bytes = named.iter().map(|(field, new)| new.map_or(0, |new| pair_bytes(field, new))).sum();
-    if new_bytes > VALUE_BYTES_MAX {
-        return Err(TOO_LARGE);
-    } else if !draft.spend(new_bytes) || !can_search(draft, stored, &named) {
-        return Ok(0);
+pub fn read<T>(draft: &mut Draft, key: &[u8], call: impl FnOnce(&Hash) -> Typed<T>) -> Result<T, Reply> {
+    if has_deadlines(draft, key) {
+        lapse(draft, key)?;
     }
-    let (encoded, found) = flat::change(stored, named, new_bytes);
-    if encoded.len() > VALUE_BYTES_MAX {
-        return Err(TOO_LARGE);
-    } else if encoded.is_empty() {
-        draft.delete(key);
-    } else if found > 0 || new_bytes > 0 {
-        let expires_at_ms = draft.get(key).and_then(|old| old.expires_at_ms);
-        draft.store(key, Value { bytes: encoded.into(), kind: ValueKind::HASH, expires_at_ms });
+    match flat(draft, key) {
+        Some(flat) => collections::read_nothing(draft, |nothing| call(&Hash::open(nothing, &flat.bytes)?)),
+        None => collections::read(draft, key, |collection| call(&Hash::open(collection, &[])?)),
     }
-    Ok(found as usize)
 }
 
-fn set_one(draft: &mut Draft, words: &[Bytes], stored: &[u8], value: &[u8]) -> Result<usize, Reply> {
-    change(draft, &words[1], stored, Named::from([(&words[2][..], Some(value))]))
+pub fn change<T>(
+    draft: &mut Draft,
+    key: &[u8],
+    call: impl FnOnce(&mut Hash) -> Typed<T>,
+) -> Result<T, Reply> {
+    if has_deadlines(draft, key) {
+        lapse(draft, key)?;
+    }
+    change_as_it_is(draft, key, call)
 }
 
-fn without_values(fields: &[Bytes]) -> Named<'_> {
-    fields.iter().map(|field| (&field[..], None)).collect()
+fn change_as_it_is<T>(
+    draft: &mut Draft,
+    key: &[u8],
+    call: impl FnOnce(&mut Hash) -> Typed<T>,
+) -> Result<T, Reply> {
+    let (start, old) =
+        flat(draft, key).map_or((Start::Held, Value::default()), |flat| (Start::Converting, flat));
+    let stored_ms = draft.deadline_ms(key);
+    let (output, key_ms, flat) = collections::change_from(draft, key, start, |collection| {
+        let mut hash = Hash::open(collection, &old.bytes)?;
+        let own_ms = hash.own_deadline(stored_ms);
+        Ok((call(&mut hash)?, hash.key_deadline(own_ms)?, hash.into_flat()))
+    })?;
+    if key_ms != stored_ms {
+        draft.expire(key, key_ms);
+    }
+    match flat {
+        Some(bytes) if bytes.is_empty() => _ = draft.delete(key),
+        Some(bytes) => draft.store(key, Value { bytes: bytes.into(), kind: ValueKind::HASH, ..old }),
+        None => {}
+    }
+    Ok(output)
 }
 
-/// A copy, so that a short reply does not keep a large hash in memory.
-fn bulk_or_nil(draft: &mut Draft, word: Option<&[u8]>) -> Reply {
-    let affordable = word.filter(|word| draft.spend(word.len()));
-    affordable.map_or(Reply::Nil, |word| Reply::Bulk(Bytes::copy_from_slice(word)))
+fn flatten(pairs: Vec<Pair>) -> Vec<Reply> {
+    bulks(pairs.into_iter().flat_map(|(field, value)| [field, value]))
 }
 
 /// Answers with the number of new fields.
@@ -105,82 +108,86 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let (pairs, []) = words[2..].as_chunks::<2>() else {
         return Err(Reply::wrong_arity(&quoted(&lowercase(&words[0]))));
     };
-    let stored = read(draft, &words[1])?;
-    let named = Named::from_iter(pairs.iter().map(|[field, value]| (&field[..], Some(&value[..]))));
-    let count = named.len();
-    let found = change(draft, &words[1], &stored, named)?;
-    Ok(Reply::Integer(count.saturating_sub(found) as i64))
+    change(draft, &words[1], |hash| hash.set(pairs)).map(number)
 }
 
 pub fn set_if_absent(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    if read_one(draft, words)?.is_some() { Ok(false.into()) } else { set(draft, words) }
+    if read(draft, &words[1], |hash| hash.contains(&words[2]))? {
+        Ok(false.into())
+    } else {
+        set(draft, words)
+    }
+}
+
+fn value(draft: &mut Draft, words: &[Bytes]) -> Result<Option<Vec<u8>>, Reply> {
+    read(draft, &words[1], |hash| hash.get(&words[2]))
 }
 
 pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let value = read_one(draft, words)?;
-    Ok(bulk_or_nil(draft, value.as_deref()))
+    value(draft, words).map(bulk_or_nil)
 }
 
 pub fn get_many(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let stored = read(draft, &words[1])?;
-    let mut named = without_values(&words[2..]);
-    if can_search(draft, &stored, &named) {
-        for (field, value) in pairs_in(&stored) {
-            if let Some(wanted) = named.get_mut(field) {
-                *wanted = Some(value);
-            }
-        }
+    let values = read(draft, &words[1], |hash| hash.get_each(&words[2..]))?;
+    Ok(Reply::Array(values.into_iter().map(bulk_or_nil).collect()))
+}
+
+/// Lists what `items` makes of all fields and, if asked for, their values.
+fn list(
+    draft: &mut Draft,
+    key: &[u8],
+    form: Form,
+    values: bool,
+    items: fn(Vec<Pair>) -> Vec<Reply>,
+) -> Answer {
+    if !read(draft, key, |hash| Ok(hash.has_ranks()))? || flat(draft, key).is_some() {
+        return read(draft, key, |hash| Ok(form.of(items(hash.pairs_at(0..u64::MAX, values)?))));
     }
-    let values = words[2..].iter().map(|field| named[&field[..]]);
-    if values.clone().flatten().map(<[u8]>::len).sum::<usize>() > REPLY_BYTES_MAX {
-        return Err(Reply::TOO_LARGE);
-    }
-    Ok(Reply::Array(values.map(|value| bulk_or_nil(draft, value)).collect()))
+    collections::read(draft, key, |collection| {
+        let stretch =
+            Stretch { values, ..Stretch::new(0..Hash::open(collection.view(), &[])?.count()?, form) };
+        stretch.list(collection, move |collection, ranks| {
+            Hash::open(collection, &[])?.pairs_at(ranks, values).map(items)
+        })
+    })
 }
 
 pub fn get_all(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Pairs(flatten(read_all(draft, &words[1])?)))
-}
-
-fn flatten(fields: impl IntoIterator<Item = (Bytes, Bytes)>) -> Vec<Reply> {
-    fields.into_iter().flat_map(|(field, value)| [field, value]).map(Reply::Bulk).collect()
+    list(draft, &words[1], Form::Pairs, true, flatten)
 }
 
 pub fn names(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let fields = read_all(draft, &words[1])?;
-    Ok(Reply::Array(fields.keys().map(|field| bulk_or_nil(draft, Some(field))).collect()))
+    list(draft, &words[1], Form::Array, false, |pairs| bulks(pairs.into_iter().map(|(field, _)| field)))
 }
 
 pub fn values(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let fields = read_all(draft, &words[1])?;
-    Ok(Reply::Array(fields.values().map(|value| bulk_or_nil(draft, Some(value))).collect()))
+    list(draft, &words[1], Form::Array, true, |pairs| bulks(pairs.into_iter().map(|(_, value)| value)))
 }
 
 pub fn count(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Integer(pairs_in(&read(draft, &words[1])?).count() as i64))
+    read(draft, &words[1], |hash| hash.count()).map(number)
 }
 
 pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(read_one(draft, words)?.is_some().into())
+    read(draft, &words[1], |hash| hash.contains(&words[2])).map(Reply::from)
 }
 
 pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Integer(read_one(draft, words)?.map_or(0, |value| value.len() as i64)))
+    Ok(Reply::Integer(value(draft, words)?.map_or(0, |value| value.len() as i64)))
 }
 
 pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let stored = read(draft, &words[1])?;
-    let found = change(draft, &words[1], &stored, without_values(&words[2..]))?;
-    Ok(Reply::Integer(found as i64))
+    change(draft, &words[1], |hash| hash.remove(&words[2..])).map(number)
 }
 
 pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let step = integer(&words[3])?;
-    let stored = read(draft, &words[1])?;
-    let old = value_in(&stored, &words[2]).map_or(Some(0), parse_integer);
+    let old = value(draft, words)?.map_or(Some(0), |old| parse_integer(&old));
     let old = old.ok_or(Reply::fixed_error("ERR hash value is not an integer"))?;
-    let sum = old.checked_add(step).ok_or(OVERFLOW)?;
-    set_one(draft, words, &stored, sum.to_string().as_bytes())?;
+    let sum = old.checked_add(step).ok_or(Reply::OVERFLOW)?;
+    change(draft, &words[1], |hash| {
+        hash.set_keeping_deadlines(&[[&words[2][..], sum.to_string().as_bytes()]])
+    })?;
     Ok(Reply::Integer(sum))
 }
 
@@ -189,34 +196,24 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if step.is_infinite() {
         return Err(Reply::fixed_error("ERR value is NaN or Infinity"));
     }
-    let stored = read(draft, &words[1])?;
-    let old = value_in(&stored, &words[2]).map_or(Ok(Float::default()), Float::parse);
+    let old = value(draft, words)?.map_or(Ok(Float::default()), |old| Float::parse(&old));
     let no_float = Reply::fixed_error("ERR hash value is not a float");
     let sum = old.map_err(|error| if error == BEYOND_FLOATS { error } else { no_float })?.plus(step)?;
-    set_one(draft, words, &stored, &sum)?;
+    change(draft, &words[1], |hash| hash.set_keeping_deadlines(&[[&words[2], &sum]]))?;
     Ok(Reply::Bulk(sum))
 }
 
-/// The whole hash is one page, as a small one is in Redis.
+pub fn sample(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let (draw, with_values) = collections::draw_of_pairs(draft, words, b"withvalues")?;
+    let mut pairs = read(draft, &words[1], |hash| hash.sample(draw, with_values))?;
+    Ok(match words.len() {
+        2 => bulk_or_nil(pairs.pop().map(|(field, _)| field)),
+        3 => Reply::Array(bulks(pairs.into_iter().map(|(field, _)| field))),
+        _ => Reply::Couples(flatten(pairs)),
+    })
+}
+
 pub fn scan(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    parse_cursor(&words[2]).ok_or(Reply::BAD_CURSOR)?;
-    let mut fields = read_all(draft, &words[1])?;
-    let mut pattern = None;
-    // Redis does not look at the options for a key that is absent.
-    for option in words[3..].chunks(2).filter(|_| !fields.is_empty()) {
-        let [name, operand] = option else { return Err(Reply::SYNTAX) };
-        match &option_name(name)[..] {
-            b"count" if integer(operand)? > 0 => {}
-            b"match" => pattern = Some(operand),
-            _ => return Err(Reply::SYNTAX),
-        }
-    }
-    if let Some(pattern) = pattern.filter(|_| draft.spend(glob::COST_BYTES)) {
-        let wanted = Glob::new(pattern)?;
-        // This stands for the time that matching takes.
-        fields.retain(|field, _| draft.spend(4 * field.len()) && wanted.matches(field));
-    }
-    let page = fields.iter().flat_map(|(field, value)| [field, value]);
-    let page = page.map(|word| bulk_or_nil(draft, Some(word))).collect();
-    Ok(Reply::Array(vec![Reply::bulk("0"), Reply::Array(page)]))
+    let page = |draft: &mut Draft, cursor, count| read(draft, &words[1], |hash| hash.scan(cursor, count));
+    collections::scan(draft, words, page, |(field, value)| (field, Some(value)))
 }

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use super::local::REDIS_VERSION;
 use super::name_at;
 use crate::activity::Usage;
+use crate::message::Kind;
 use crate::reply::{Answer, Reply};
 use crate::script_cache;
 use crate::session::Session;
@@ -89,7 +90,7 @@ fn clients(session: &Session) -> Vec<String> {
     vec![
         format!("connected_clients:{}", shared.meters.clients.get()),
         format!("maxclients:{}", shared.clients_max),
-        "blocked_clients:0".into(),
+        format!("blocked_clients:{}", shared.mesh.waiters.blocked_count()),
     ]
 }
 
@@ -149,6 +150,9 @@ fn stats(session: &Session) -> Vec<String> {
         format!("total_error_replies:{}", usage.iter().map(|usage| usage.errors).sum::<u64>()),
         format!("keyspace_hits:{}", gets.calls.saturating_sub(gets.nils + gets.errors)),
         format!("keyspace_misses:{}", gets.nils),
+        format!("pubsub_channels:{}", shared.mesh.own_names_count(Kind::Channel)),
+        format!("pubsub_patterns:{}", shared.mesh.own_names_count(Kind::Pattern)),
+        format!("pubsubshard_channels:{}", shared.mesh.own_names_count(Kind::Shard)),
         "evicted_keys:0".into(),
         format!("evicted_clients:{}", shared.meters.evictions.get()),
         format!("acl_access_denied_auth:{}", shared.meters.wrong_passwords.get()),

@@ -1,8 +1,9 @@
-//! CLIENT, SLOWLOG and HOTKEYS: who is connected to this gateway, and what they do.
+//! CLIENT, ROLE, SLOWLOG and HOTKEYS: who is connected to this gateway, and what they do.
 
 use bytes::Bytes;
 use fabric::Time;
 
+use super::kill::kill;
 use super::local::client_name;
 use super::name_at;
 use super::subcommand::bad_subcommand;
@@ -10,10 +11,16 @@ use crate::activity::{Client, SlowCommand};
 use crate::library::parse_switch;
 use crate::reply::{Answer, Reply, integer};
 use crate::session::Session;
+use crate::waiters::Unblock;
 use crate::words::lowercase;
 
 /// How many entries SLOWLOG GET and HOTKEYS give unless asked for another number.
 const ENTRIES_BY_DEFAULT: usize = 10;
+
+/// No gateway sees all writes, so none could tell a client when its cache is stale.
+pub const NO_TRACKING: Reply = Reply::fixed_error(
+    "ERR CLIENT TRACKING is not supported: Passive Pool sends no invalidations; turn the client's cache off",
+);
 
 pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
     let own = session.client();
@@ -27,30 +34,65 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             own.set_name(client_name(name)?);
             Ok(Reply::OK)
         }
+        (b"kill", filters @ [_, ..]) => kill(session, filters),
+        (b"tracking", [switch]) if switch.eq_ignore_ascii_case(b"off") => Ok(Reply::OK),
+        (b"tracking", [_, ..]) => Err(NO_TRACKING),
         // The connection has heeded these two as they arrived.
         (b"setinfo", [_, _]) => Ok(Reply::OK),
         (b"patient", [switch]) => parse_switch(switch).map(|_| Reply::OK).ok_or(Reply::SYNTAX),
-        (b"info", []) => Ok(Reply::Text(describe_client(own, now))),
+        (b"info", []) => Ok(Reply::Text(describe_client(session, own, now))),
         (b"list", []) => {
             let clients = session.shared().activity.clients.list();
-            Ok(Reply::Text(clients.iter().map(|client| describe_client(client, now)).collect()))
+            Ok(Reply::Text(clients.iter().map(|client| describe_client(session, client, now)).collect()))
+        }
+        // In a transaction it cannot wait for a run to end, and a client whose command runs is not blocked.
+        (b"unblock", _) => {
+            let (client, how) = whom_to_unblock(words)?;
+            Ok(session.shared().mesh.waiters.try_unblock(client, how).unwrap_or(false).into())
         }
         _ => Err(bad_subcommand(
             "client",
             &words[1],
-            &["id", "getname", "setname", "setinfo", "patient", "info", "list"],
+            &[
+                "id", "getname", "setname", "setinfo", "patient", "info", "list", "unblock", "kill",
+                "tracking",
+            ],
         )),
     }
 }
 
-fn describe_client(client: &Client, now: Time) -> String {
+/// Every gateway takes writes, and has no replicas.
+pub fn role(_: &mut Session, _: &[Bytes]) -> Answer {
+    Ok(Reply::Array(vec![Reply::bulk("master"), Reply::Integer(0), Reply::Array(Vec::new())]))
+}
+
+/// The words of CLIENT UNBLOCK.
+pub fn whom_to_unblock(words: &[Bytes]) -> Result<(u64, Unblock), Reply> {
+    let how = match &words[2..] {
+        [_] => Unblock::Timeout,
+        [_, how] if how.eq_ignore_ascii_case(b"timeout") => Unblock::Timeout,
+        [_, how] if how.eq_ignore_ascii_case(b"error") => Unblock::Error,
+        [_, _] => return Err(Reply::fixed_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR")),
+        _ => return Err(Reply::wrong_arity("client|unblock")),
+    };
+    Ok((integer(&words[2])? as u64, how))
+}
+
+fn describe_client(session: &Session, client: &Client, now: Time) -> String {
+    let mesh = &session.shared().mesh;
+    let flag = match client.id {
+        id if mesh.waiters.is_blocked(id) => 'b',
+        id if mesh.is_subscriber(id) => 'P',
+        _ => 'N',
+    };
     format!(
-        "id={} addr={} name={} age={} idle={} flags=N db=0 cmd={} user=default\n",
+        "id={} addr={} name={} age={} idle={} flags={} db=0 cmd={} user=default\n",
         client.id,
         client.address,
         String::from_utf8_lossy(&client.name()),
         now.saturating_sub(client.connected_at).as_secs(),
         client.idle_for(now).as_secs(),
+        flag,
         name_at(client.last_command()).unwrap_or("NULL"),
     )
 }

@@ -23,8 +23,12 @@ const HELLO_WITHOUT_AUTH: Reply = Reply::fixed_error(
 pub const REDIS_VERSION: &str = "7.2.0";
 const CLIENT_NAME_BYTES_MAX: usize = 1024;
 
-pub fn ping(_: &mut Session, words: &[Bytes]) -> Answer {
+pub fn ping(session: &mut Session, words: &[Bytes]) -> Answer {
     match words {
+        [_] | [_, _] if session.is_subscriber() => Ok(Reply::Array(vec![
+            Reply::bulk("pong"),
+            Reply::Bulk(words.get(1).cloned().unwrap_or_default()),
+        ])),
         [_] => Ok(Reply::Status("PONG")),
         [_, message] => Ok(Reply::Bulk(message.clone())),
         _ => Err(Reply::wrong_arity("ping")),

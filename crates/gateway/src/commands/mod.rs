@@ -3,17 +3,36 @@
 //! A command on keys is one function over a [`Draft`], whether it runs alone, folded with its
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
+mod algebra;
+mod bits;
+pub mod blocking;
 pub mod cluster;
-mod config;
+mod collections;
+pub mod config;
+mod dump;
+mod events;
 pub mod expiry;
+mod field_expiry;
 mod floats;
 mod gaps;
+mod geo;
 pub mod hashes;
+mod hyperloglog;
 pub mod info;
-mod inspect;
+pub mod inspect;
 pub mod keyspace;
+mod kill;
+mod lists;
 pub mod local;
+mod objects;
+pub mod pubsub;
+mod ranges;
+mod scores;
 pub mod scripts;
+mod sets;
+mod sort;
+mod sorted_sets;
+mod streams;
 pub mod strings;
 mod subcommand;
 mod unsupported;
@@ -22,29 +41,40 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use types::End::{Back, Front};
+use types::Order::{Ascending, Descending};
 
+use self::algebra::Operation::{Difference, Intersection, Union};
+use self::algebra::Output;
+use self::blocking::{Form, Wait};
 use self::expiry::Clock;
 pub use self::gaps::check_supported;
+use self::geo::search::{Operands, search};
+use self::ranges::By;
 use self::scripts::{Binding, Naming};
 pub use self::subcommand::{bad_subcommand, check_subcommand};
 use crate::activity::Label;
 use crate::draft::Draft;
 use crate::glob;
+use crate::message::Kind;
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::script_cache::CacheDraft;
 use crate::session::Session;
 use crate::store::{Access, Needs};
-use crate::words::{WORD_OVERHEAD_BYTES, lowercase};
+use crate::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 
 /// `words[0]` is the command's name, and the number of words suits its arity.
 type OnKeys = fn(draft: &mut Draft, words: &[Bytes]) -> Answer;
 type OnSession = fn(session: &mut Session, words: &[Bytes]) -> Answer;
+/// `None` if these words do not ask to wait, or are bad.
+type Waits = fn(words: &[Bytes]) -> Option<Wait>;
 
 pub struct Command {
     pub name: &'static str,
     /// As in Redis: the number of words, name included, or if negative the least number.
     pub arity: i64,
     pub action: Action,
+    waits: Option<Waits>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +89,7 @@ pub enum Action {
     /// SCRIPT.
     Scripts,
     Keyspace(keyspace::Walk),
+    Publish,
     Multi,
     Exec,
     Discard,
@@ -80,8 +111,27 @@ pub enum Keys {
     First,
     /// The one after a subcommand.
     Second,
+    /// All but the first, which names an operation.
+    FromSecond,
+    FirstTwo,
+    /// The last is a timeout.
+    AllButLast,
+    /// The first says how many of those after it are keys.
+    Numbered,
+    /// A timeout, and then as [`Numbered`](Keys::Numbered).
+    NumberedSecond,
+    /// A key, and then as [`Numbered`](Keys::Numbered).
+    FirstAndNumbered,
+    /// As in SORT: the first, and the one after the option STORE.
+    FirstAndStore,
+    /// As in GEORADIUS: the same, or after STOREDIST. The options begin at this place.
+    FirstAndRadiusStore {
+        options: usize,
+    },
     /// As in EVAL: the third word says how many of those after it are keys.
     Counted,
+    /// As in XREAD: the first half of those after the option STREAMS.
+    Streams,
     /// Every `step`th.
     Every {
         step: usize,
@@ -89,7 +139,7 @@ pub enum Keys {
 }
 
 const fn command(name: &'static str, arity: i64, action: Action) -> Command {
-    Command { name, arity, action }
+    Command { name, arity, action, waits: None }
 }
 
 const fn read(name: &'static str, arity: i64, run: OnKeys) -> Command {
@@ -105,9 +155,22 @@ const fn script(name: &'static str, writes: bool, naming: Naming) -> Command {
 }
 
 impl Command {
-    const fn on_keys(mut self, step: usize) -> Command {
+    fn is_about_channels(&self) -> bool {
+        ["subscribe", "publish", "pubsub"].iter().any(|end| self.name.ends_with(end))
+    }
+
+    const fn blocking(mut self, waits: Waits) -> Command {
+        self.waits = Some(waits);
+        self
+    }
+
+    const fn on_keys(self, step: usize) -> Command {
+        self.with_keys(Keys::Every { step })
+    }
+
+    const fn with_keys(mut self, which: Keys) -> Command {
         if let Action::Keyed { keys, .. } = &mut self.action {
-            *keys = Keys::Every { step };
+            *keys = which;
         }
         self
     }
@@ -135,19 +198,26 @@ pub static COMMANDS: &[Command] = &[
     write("incrby", 3, strings::increment),
     write("decrby", 3, strings::increment),
     write("incrbyfloat", 3, strings::increment_float),
+    read("getbit", 3, bits::get),
+    write("setbit", 4, bits::set),
+    read("bitcount", -2, bits::count),
+    read("bitpos", -3, bits::position),
+    write("bitfield", -2, bits::fields),
+    read("bitfield_ro", -2, bits::read_fields),
+    write("bitop", -4, bits::combine).with_keys(Keys::FromSecond),
     write("del", -2, strings::delete).on_keys(1),
     write("unlink", -2, strings::delete).on_keys(1),
     write("delifeq", 3, strings::delete_if_equal),
     read("exists", -2, strings::exists).on_keys(1),
     read("touch", -2, strings::exists).on_keys(1),
-    read("type", 2, strings::kind),
-    command(
-        "memory",
-        -3,
-        Action::Keyed { keys: Keys::Second, writes: false, run: Run::Function(strings::memory_usage) },
-    ),
+    read("type", 2, objects::kind),
+    read("memory", -3, objects::memory_usage).with_keys(Keys::Second),
+    read("object", -2, objects::object).with_keys(Keys::Second),
     write("rename", 3, strings::rename).on_keys(1),
     write("renamenx", 3, strings::rename_if_absent).on_keys(1),
+    write("copy", -3, objects::copy).with_keys(Keys::FirstTwo),
+    read("dump", 2, dump::dump),
+    write("restore", -4, dump::restore),
     write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
     write("pexpire", -3, |draft, words| expiry::expire(draft, words, Clock::MILLISECONDS)),
     write("expireat", -3, |draft, words| expiry::expire(draft, words, Clock::UNIX_SECONDS)),
@@ -172,14 +242,189 @@ pub static COMMANDS: &[Command] = &[
     read("hexists", 3, hashes::exists),
     read("hstrlen", 3, hashes::length),
     read("hscan", -3, hashes::scan),
+    read("hrandfield", -2, hashes::sample),
+    write("hexpire", -6, |draft, words| field_expiry::expire(draft, words, Clock::SECONDS)),
+    write("hpexpire", -6, |draft, words| field_expiry::expire(draft, words, Clock::MILLISECONDS)),
+    write("hexpireat", -6, |draft, words| field_expiry::expire(draft, words, Clock::UNIX_SECONDS)),
+    write("hpexpireat", -6, |draft, words| field_expiry::expire(draft, words, Clock::UNIX_MILLISECONDS)),
+    read("httl", -5, |draft, words| field_expiry::tell(draft, words, Clock::SECONDS)),
+    read("hpttl", -5, |draft, words| field_expiry::tell(draft, words, Clock::MILLISECONDS)),
+    read("hexpiretime", -5, |draft, words| field_expiry::tell(draft, words, Clock::UNIX_SECONDS)),
+    read("hpexpiretime", -5, |draft, words| field_expiry::tell(draft, words, Clock::UNIX_MILLISECONDS)),
+    write("hpersist", -5, field_expiry::persist),
+    write("hgetex", -5, field_expiry::get_and_expire),
+    write("hgetdel", -5, field_expiry::get_and_delete),
+    write("hsetex", -6, field_expiry::set_and_expire),
+    write("lpush", -3, |draft, words| lists::push(draft, words, Front)),
+    write("rpush", -3, |draft, words| lists::push(draft, words, Back)),
+    write("lpushx", -3, |draft, words| lists::push_if_present(draft, words, Front)),
+    write("rpushx", -3, |draft, words| lists::push_if_present(draft, words, Back)),
+    write("lpop", -2, |draft, words| lists::pop(draft, words, Front)),
+    write("rpop", -2, |draft, words| lists::pop(draft, words, Back)),
+    write("lmpop", -4, lists::pop_any).with_keys(Keys::Numbered),
+    write("lmove", 5, lists::move_element).with_keys(Keys::FirstTwo),
+    write("rpoplpush", 3, lists::move_element).with_keys(Keys::FirstTwo),
+    write("lset", 4, lists::set),
+    write("ltrim", 4, lists::trim),
+    write("linsert", 5, lists::insert),
+    write("lrem", 4, lists::remove),
+    read("llen", 2, lists::length),
+    read("lindex", 3, lists::get),
+    read("lrange", 4, lists::range),
+    read("lpos", -3, lists::find),
+    write("sadd", -3, sets::add),
+    write("srem", -3, sets::remove),
+    write("spop", -2, sets::pop),
+    write("smove", 4, sets::move_member).with_keys(Keys::FirstTwo),
+    read("scard", 2, sets::count),
+    read("sismember", 3, sets::contains),
+    read("smismember", -3, sets::contains_each),
+    read("smembers", 2, sets::members),
+    read("srandmember", -2, sets::sample),
+    read("sscan", -3, sets::scan),
+    read("sunion", -2, |draft, words| algebra::list_sets(draft, words, Union)).on_keys(1),
+    read("sinter", -2, |draft, words| algebra::list_sets(draft, words, Intersection)).on_keys(1),
+    read("sdiff", -2, |draft, words| algebra::list_sets(draft, words, Difference)).on_keys(1),
+    write("sunionstore", -3, |draft, words| algebra::store_sets(draft, words, Union)).on_keys(1),
+    write("sinterstore", -3, |draft, words| algebra::store_sets(draft, words, Intersection)).on_keys(1),
+    write("sdiffstore", -3, |draft, words| algebra::store_sets(draft, words, Difference)).on_keys(1),
+    read("sintercard", -3, algebra::count_sets).with_keys(Keys::Numbered),
+    write("zadd", -4, |draft, words| sorted_sets::add(draft, words, false)),
+    write("zincrby", 4, |draft, words| sorted_sets::add(draft, words, true)),
+    write("zrem", -3, sorted_sets::remove),
+    write("zpopmin", -2, |draft, words| sorted_sets::pop(draft, words, Ascending)),
+    write("zpopmax", -2, |draft, words| sorted_sets::pop(draft, words, Descending)),
+    write("zmpop", -4, sorted_sets::pop_any).with_keys(Keys::Numbered),
+    read("zcard", 2, sorted_sets::count),
+    read("zscore", 3, sorted_sets::score),
+    read("zmscore", -3, sorted_sets::score_each),
+    read("zrank", -3, |draft, words| sorted_sets::rank(draft, words, Ascending)),
+    read("zrevrank", -3, |draft, words| sorted_sets::rank(draft, words, Descending)),
+    read("zrandmember", -2, sorted_sets::sample),
+    read("zscan", -3, sorted_sets::scan),
+    read("zrange", -4, ranges::list),
+    read("zrevrange", -4, |draft, words| ranges::list_by(draft, words, By::Rank, Descending)),
+    read("zrangebyscore", -4, |draft, words| ranges::list_by(draft, words, By::Score, Ascending)),
+    read("zrevrangebyscore", -4, |draft, words| ranges::list_by(draft, words, By::Score, Descending)),
+    read("zrangebylex", -4, |draft, words| ranges::list_by(draft, words, By::Member, Ascending)),
+    read("zrevrangebylex", -4, |draft, words| ranges::list_by(draft, words, By::Member, Descending)),
+    write("zrangestore", -5, ranges::store).with_keys(Keys::FirstTwo),
+    read("zcount", 4, |draft, words| ranges::count(draft, words, By::Score)),
+    read("zlexcount", 4, |draft, words| ranges::count(draft, words, By::Member)),
+    write("zremrangebyrank", 4, |draft, words| ranges::remove(draft, words, By::Rank)),
+    write("zremrangebyscore", 4, |draft, words| ranges::remove(draft, words, By::Score)),
+    write("zremrangebylex", 4, |draft, words| ranges::remove(draft, words, By::Member)),
+    read("zunion", -3, |draft, words| algebra::sorted(draft, words, Union, Output::Listed))
+        .with_keys(Keys::Numbered),
+    read("zinter", -3, |draft, words| algebra::sorted(draft, words, Intersection, Output::Listed))
+        .with_keys(Keys::Numbered),
+    read("zdiff", -3, |draft, words| algebra::sorted(draft, words, Difference, Output::Listed))
+        .with_keys(Keys::Numbered),
+    read("zintercard", -3, |draft, words| algebra::sorted(draft, words, Intersection, Output::Counted))
+        .with_keys(Keys::Numbered),
+    write("zunionstore", -4, |draft, words| algebra::sorted(draft, words, Union, Output::Stored))
+        .with_keys(Keys::FirstAndNumbered),
+    write("zinterstore", -4, |draft, words| algebra::sorted(draft, words, Intersection, Output::Stored))
+        .with_keys(Keys::FirstAndNumbered),
+    write("zdiffstore", -4, |draft, words| algebra::sorted(draft, words, Difference, Output::Stored))
+        .with_keys(Keys::FirstAndNumbered),
+    write("blpop", -3, |draft, words| blocking::pop_element(draft, words, Front))
+        .with_keys(Keys::AllButLast)
+        .blocking(|words| Form::Keys.on_lists(words)),
+    write("brpop", -3, |draft, words| blocking::pop_element(draft, words, Back))
+        .with_keys(Keys::AllButLast)
+        .blocking(|words| Form::Keys.on_lists(words)),
+    write("blmove", 6, blocking::move_element)
+        .with_keys(Keys::FirstTwo)
+        .blocking(|words| Form::Move.on_lists(words)),
+    write("brpoplpush", 4, blocking::move_element)
+        .with_keys(Keys::FirstTwo)
+        .blocking(|words| Form::Move.on_lists(words)),
+    write("blmpop", -5, blocking::pop_elements)
+        .with_keys(Keys::NumberedSecond)
+        .blocking(|words| Form::Numbered.on_lists(words)),
+    write("bzpopmin", -3, |draft, words| blocking::pop_member(draft, words, Ascending))
+        .with_keys(Keys::AllButLast)
+        .blocking(|words| Form::Keys.on_sorted_sets(words)),
+    write("bzpopmax", -3, |draft, words| blocking::pop_member(draft, words, Descending))
+        .with_keys(Keys::AllButLast)
+        .blocking(|words| Form::Keys.on_sorted_sets(words)),
+    write("bzmpop", -5, blocking::pop_members)
+        .with_keys(Keys::NumberedSecond)
+        .blocking(|words| Form::Numbered.on_sorted_sets(words)),
+    write("geoadd", -5, geo::add),
+    read("geopos", -2, geo::positions),
+    read("geohash", -2, geo::hashes),
+    read("geodist", -4, geo::distance),
+    read("geosearch", -7, |draft, words| search(draft, words, Operands::Key, false)),
+    write("geosearchstore", -8, |draft, words| search(draft, words, Operands::TargetAndKey, true))
+        .with_keys(Keys::FirstTwo),
+    write("georadius", -6, |draft, words| search(draft, words, Operands::AroundPlace, true))
+        .with_keys(Keys::FirstAndRadiusStore { options: 6 }),
+    write("georadiusbymember", -5, |draft, words| search(draft, words, Operands::AroundMember, true))
+        .with_keys(Keys::FirstAndRadiusStore { options: 5 }),
+    read("georadius_ro", -6, |draft, words| search(draft, words, Operands::AroundPlace, false)),
+    read("georadiusbymember_ro", -5, |draft, words| search(draft, words, Operands::AroundMember, false)),
+    write("pfadd", -2, hyperloglog::add),
+    read("pfcount", -2, hyperloglog::count).on_keys(1),
+    write("pfmerge", -2, hyperloglog::merge).on_keys(1),
+    write("xadd", -5, streams::entries::add),
+    write("xtrim", -4, streams::entries::trim),
+    write("xdel", -3, streams::entries::remove),
+    write("xsetid", -3, streams::entries::set_history),
+    read("xlen", 2, streams::entries::length),
+    read("xrange", -4, |draft, words| streams::entries::range(draft, words, Ascending)),
+    read("xrevrange", -4, |draft, words| streams::entries::range(draft, words, Descending)),
+    read("xread", -4, streams::reads::read_each).with_keys(Keys::Streams).blocking(streams::reads::wait),
+    write("xreadgroup", -7, streams::reads::read_each)
+        .with_keys(Keys::Streams)
+        .blocking(streams::reads::wait),
+    write("xgroup", -2, streams::groups::manage).with_keys(Keys::Second),
+    write("xack", -4, streams::groups::acknowledge),
+    read("xpending", -3, streams::groups::pending),
+    write("xclaim", -6, streams::claims::claim),
+    write("xautoclaim", -6, streams::claims::claim_from),
+    read("xinfo", -2, streams::info::info).with_keys(Keys::Second),
+    write("sort", -2, |draft, words| sort::sort(draft, words, true)).with_keys(Keys::FirstAndStore),
+    read("sort_ro", -2, |draft, words| sort::sort(draft, words, false)),
     script("eval", true, Naming::Source),
     script("evalsha", true, Naming::Digest),
     script("eval_ro", false, Naming::Source),
     script("evalsha_ro", false, Naming::Digest),
     command("script", -2, Action::Scripts),
     command("function", -2, Action::Local(scripts::function)),
+    command(
+        "subscribe",
+        -2,
+        Action::Local(|session, words| pubsub::subscribe(session, words, Kind::Channel)),
+    ),
+    command(
+        "psubscribe",
+        -2,
+        Action::Local(|session, words| pubsub::subscribe(session, words, Kind::Pattern)),
+    ),
+    command("ssubscribe", -2, Action::Local(|session, words| pubsub::subscribe(session, words, Kind::Shard))),
+    command(
+        "unsubscribe",
+        -1,
+        Action::Local(|session, words| pubsub::unsubscribe(session, words, Kind::Channel)),
+    ),
+    command(
+        "punsubscribe",
+        -1,
+        Action::Local(|session, words| pubsub::unsubscribe(session, words, Kind::Pattern)),
+    ),
+    command(
+        "sunsubscribe",
+        -1,
+        Action::Local(|session, words| pubsub::unsubscribe(session, words, Kind::Shard)),
+    ),
+    command("publish", 3, Action::Publish),
+    command("spublish", 3, Action::Publish),
+    command("pubsub", -2, Action::Local(pubsub::inspect)),
     command("scan", -2, Action::Keyspace(keyspace::Walk::Page)),
     command("keys", 2, Action::Keyspace(keyspace::Walk::List)),
+    command("randomkey", 1, Action::Keyspace(keyspace::Walk::Draw)),
     command("dbsize", 1, Action::Keyspace(keyspace::Walk::Count)),
     command("flushall", -1, Action::Keyspace(keyspace::Walk::Flush)),
     command("flushdb", -1, Action::Keyspace(keyspace::Walk::Flush)),
@@ -194,6 +439,7 @@ pub static COMMANDS: &[Command] = &[
     command("info", -1, Action::Local(info::info)),
     command("hello", -1, Action::Local(local::hello)),
     command("auth", -2, Action::Local(local::auth)),
+    command("role", 1, Action::Local(inspect::role)),
     command("wait", 3, Action::Local(local::wait)),
     command("select", 2, Action::Local(local::select)),
     command("client", -2, Action::Local(inspect::client)),
@@ -233,24 +479,59 @@ fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
         (b"info", _) => {
             Ok(Reply::Array(names.iter().map(|name| find(name).map_or(Reply::Nil, describe)).collect()))
         }
-        _ => Err(subcommand::bad_subcommand("command", subcommand, &["count", "list", "docs", "info"])),
+        (b"getkeys", [_, ..]) => keys_of(names),
+        _ => Err(subcommand::bad_subcommand(
+            "command",
+            subcommand,
+            &["count", "list", "docs", "info", "getkeys"],
+        )),
+    }
+}
+
+/// Cluster clients ask this to route a command whose keys have no fixed place.
+fn keys_of(words: &[Bytes]) -> Answer {
+    find(&words[0]).ok_or(Reply::fixed_error("ERR Invalid command specified"))?;
+    let bad_arity = |_| Reply::fixed_error("ERR Invalid number of arguments specified for command");
+    let request = Request::new(words.to_vec()).map_err(bad_arity)?;
+    match Vec::from_iter(request.keys().cloned().map(Reply::Bulk)) {
+        _ if request.writes().is_none() => Err(Reply::fixed_error("ERR The command has no key arguments")),
+        keys if keys.is_empty() && !request.is_script() => {
+            Err(Reply::fixed_error("ERR Invalid arguments specified for command"))
+        }
+        keys => Ok(Reply::Array(keys)),
     }
 }
 
 /// Name, arity, flags, and the first key, last key and step. The four later fields of Redis 7 are empty.
 fn describe(command: &Command) -> Reply {
-    let (flag, positions) = match command.action {
-        Action::Keyed { keys: Keys::Second, .. } => (Some("readonly"), [2, 2, 1]),
-        Action::Keyed { keys: Keys::Counted, .. } => (Some("movablekeys"), [0; 3]),
+    let (flags, positions) = match command.action {
         Action::Keyed { keys, writes, .. } => {
+            let access = if writes { "write" } else { "readonly" };
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
-            let positions = if let Keys::Every { step } = keys { [1, last, step as i64] } else { [1; 3] };
-            (Some(if writes { "write" } else { "readonly" }), positions)
+            match keys {
+                Keys::First => (vec![access], [1; 3]),
+                Keys::Second => (vec![access], [2, 2, 1]),
+                Keys::FromSecond => (vec![access], [2, -1, 1]),
+                Keys::FirstTwo => (vec![access], [1, 2, 1]),
+                Keys::Every { step } => (vec![access], [1, last, step as i64]),
+                Keys::AllButLast => (vec![access], [1, -2, 1]),
+                Keys::Numbered | Keys::NumberedSecond | Keys::Streams => {
+                    (vec![access, "movablekeys"], [0; 3])
+                }
+                Keys::FirstAndNumbered | Keys::FirstAndStore | Keys::FirstAndRadiusStore { .. } => {
+                    (vec![access, "movablekeys"], [1; 3])
+                }
+                Keys::Counted => (vec!["movablekeys"], [0; 3]),
+            }
         }
-        Action::Watch => (None, [1, -1, 1]),
-        _ => (None, [0; 3]),
+        Action::Watch => (Vec::new(), [1, -1, 1]),
+        _ if command.name == "spublish" => (vec!["pubsub"], [1; 3]),
+        _ if matches!(command.name, "ssubscribe" | "sunsubscribe") => (vec!["pubsub"], [1, -1, 1]),
+        _ if command.is_about_channels() => (vec!["pubsub"], [0; 3]),
+        _ => (Vec::new(), [0; 3]),
     };
-    let flags = Reply::Array(flag.map(Reply::Status).into_iter().collect());
+    let flags = flags.into_iter().chain(command.waits.map(|_| "blocking"));
+    let flags = Reply::Array(flags.map(Reply::Status).collect());
     let fields = [Reply::bulk(command.name), Reply::Integer(command.arity), flags].into_iter();
     let empty = std::iter::repeat_n(Reply::Array(Vec::new()), 4);
     Reply::Array(fields.chain(positions.map(Reply::Integer)).chain(empty).collect())
@@ -269,7 +550,10 @@ impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
         let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
         let count = words.len() as i64;
-        if matches!(command.action, Action::Local(_) | Action::Scripts) && words.len() > LOCAL_WORDS_MAX {
+        if matches!(command.action, Action::Local(_) | Action::Scripts)
+            && words.len() > LOCAL_WORDS_MAX
+            && !command.is_about_channels()
+        {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
             Ok(Request { command, words, binding: None })
@@ -296,16 +580,35 @@ impl Request {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let (range, step) = match self.command.action {
-            Action::Keyed { keys: Keys::First, .. } => (1..2, 1),
-            Action::Keyed { keys: Keys::Second, .. } => (2..3, 1),
-            Action::Keyed { keys: Keys::Counted, .. } => {
-                (3..3 + scripts::key_count(&self.words).unwrap_or(0), 1)
-            }
-            Action::Keyed { keys: Keys::Every { step }, .. } => (1..self.words.len(), step),
-            _ => (0..0, 1),
+        let words = &self.words[..];
+        // With a bad number it names no keys, and fails before it looks at any.
+        let numbered = |place: usize| {
+            let count = parse_integer(&words[place]).and_then(|count| usize::try_from(count).ok());
+            count.and_then(|count| words[place + 1..].get(..count)).unwrap_or_default()
         };
-        self.words[range].iter().step_by(step)
+        let keys = if let Action::Keyed { keys, .. } = self.command.action { Some(keys) } else { None };
+        let (run, step, before) = match keys {
+            Some(Keys::First) => (&words[1..2], 1, None),
+            Some(Keys::Second) => (&words[2..words.len().min(3)], 1, None),
+            Some(Keys::FromSecond) => (&words[2..], 1, None),
+            Some(Keys::FirstTwo) => (&words[1..3], 1, None),
+            Some(Keys::Numbered) => (numbered(1), 1, None),
+            Some(Keys::FirstAndNumbered) => (numbered(2), 1, Some(&words[1])),
+            Some(Keys::FirstAndStore) => {
+                (sort::target(words).map_or(&[][..], std::slice::from_ref), 1, Some(&words[1]))
+            }
+            Some(Keys::AllButLast) => (&words[1..words.len() - 1], 1, None),
+            Some(Keys::FirstAndRadiusStore { options }) => (
+                geo::search::target(&words[options..]).map_or(&[][..], std::slice::from_ref),
+                1,
+                Some(&words[1]),
+            ),
+            Some(Keys::Counted | Keys::NumberedSecond) => (numbered(2), 1, None),
+            Some(Keys::Streams) => (streams::reads::keys_and_places(words).0, 1, None),
+            Some(Keys::Every { step }) => (&words[1..], step, None),
+            None => (&words[..0], 1, None),
+        };
+        before.into_iter().chain(run.iter().step_by(step))
     }
 
     /// Of its command in [`COMMANDS`].
@@ -317,9 +620,15 @@ impl Request {
         Label::new(self.place(), self.keys().next().map(|key| &key[..]))
     }
 
+    /// `None` also if it may wait, for then it shares its turn with no other command.
     pub fn only_key(&self) -> Option<&Bytes> {
         let mut keys = self.keys();
-        keys.next().filter(|_| keys.next().is_none())
+        keys.next().filter(|_| keys.next().is_none() && self.wait().is_none())
+    }
+
+    #[inline]
+    pub fn wait(&self) -> Option<Wait> {
+        self.command.waits?(&self.words)
     }
 
     /// `None` if it names no keys.
@@ -334,11 +643,13 @@ impl Request {
             self.command.action,
             Action::Keyed { keys: Keys::First | Keys::Every { .. }, writes: false, .. }
         );
-        is_read && self.only_key().is_some() && !matches!(self.command.name, "ttl" | "pttl")
+        is_read
+            && self.only_key().is_some()
+            && !matches!(self.command.name, "ttl" | "pttl" | "httl" | "hpttl" | "xpending")
     }
 
     /// Whether it may look at what a key holds, or at its deadline. If none does, a transaction fetches no values.
-    fn reads_values(&self) -> bool {
+    pub fn reads_values(&self) -> bool {
         let is_blind = match self.command.name {
             "set" => strings::plain_set(&self.words, 0).is_some(),
             name => {
@@ -354,26 +665,35 @@ impl Request {
 
     /// Whether a transaction or a script runs it on its draft. TIME must tell the instant at which keys were seen.
     pub fn runs_on_draft(&self) -> bool {
-        self.writes().is_some() || self.command.name == "time"
+        self.writes().is_some()
+            || self.command.name == "time"
+            || matches!(self.command.action, Action::Publish)
     }
 
     /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
-        let Action::Keyed { run, writes, .. } = self.command.action else {
-            return local::time_at(draft.tell_time());
+        let (run, writes) = match self.command.action {
+            Action::Keyed { run, writes, .. } => (run, writes),
+            Action::Publish => (Run::Function(pubsub::publish_on_commit), false),
+            _ => return local::time_at(draft.tell_time()),
         };
         // Each word may name a key, which takes a search and a place in the reply.
         if !draft.spend(self.words.len() * WORD_OVERHEAD_BYTES) {
             return Reply::Nil;
         }
-        draft.begin_command();
+        draft.begin_command(self.keys());
         Reply::of(match run {
+            Run::Function(run) if writes && draft.events.are_on() => {
+                let (answer, effects) = draft.observe(self.keys(), |draft| run(draft, &self.words));
+                events::send(draft, self.command.name, &self.words, &effects);
+                answer
+            }
             Run::Function(run) => run(draft, &self.words),
             Run::Script(naming) => {
                 let binding = self.binding.as_ref().expect("a script is bound before it runs");
                 draft.move_time_on();
-                let call = if writes { call_from_script } else { read_from_script };
-                scripts::run(draft, binding, naming, &self.words, call)
+                let access = if writes { Access::Write } else { Access::Read };
+                scripts::run(draft, binding, naming, &self.words, access, call_from_script)
             }
         })
     }
@@ -391,12 +711,12 @@ fn is_own_limit(reply: &Reply) -> bool {
         Reply::TOO_LARGE,
         strings::TOO_LONG,
         floats::BEYOND_FLOATS,
-        hashes::TOO_LARGE,
-        hashes::IN_A_TREE,
         expiry::TOO_LATE,
         glob::TOO_LONG,
+        pubsub::TOO_LONG,
     ]
     .contains(reply)
+        || matches!(reply, Reply::Error(text) if text.starts_with(collections::LIMIT) || text.starts_with("CORRUPT "))
 }
 
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.
@@ -421,11 +741,19 @@ pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, 
 }
 
 /// A [`scripts::Call`].
-fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
+fn call_from_script(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Answer {
+    if access == Access::Read
+        && let Some(Action::Keyed { writes: true, .. }) = find(&words[0]).map(|command| command.action)
+    {
+        return Ok(Reply::fixed_error("ERR Write commands are not allowed from read-only scripts."));
+    }
     if words.iter().any(|word| word.len() > client::VALUE_BYTES_MAX) {
         return Err(Reply::fixed_error("ERR too large: a value may have 1 MiB"));
     }
     let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
+    if command.name == "object" && words.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"help")) {
+        check_subcommand("object", &words)?;
+    }
     if command.name == "memory" && words.get(1).is_some_and(|word| !word.eq_ignore_ascii_case(b"usage")) {
         return Err(subcommand::bad_subcommand("memory", &words[1], &["usage"]));
     }
@@ -439,21 +767,12 @@ fn call_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) ->
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))
         }
-        _ if !request.keys().all(|key| declared.binary_search(key).is_ok()) => {
-            Err(Reply::fixed_error("ERR a script may use only the keys that it is given in KEYS"))
-        }
+        _ if !request.keys().all(|key| draft.admit(key)) => Err(Reply::Deferred),
         _ => {
-            let reply = request.apply(draft);
+            let reply = request.apply(draft).whole();
             if is_own_limit(&reply) || expiry::misquotes(&reply) { Err(reply) } else { Ok(reply) }
         }
     }
-}
-
-fn read_from_script(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer {
-    if let Some(Action::Keyed { writes: true, .. }) = find(&words[0]).map(|command| command.action) {
-        return Ok(Reply::fixed_error("ERR Write commands are not allowed from read-only scripts."));
-    }
-    call_from_script(draft, declared, words)
 }
 
 #[test]

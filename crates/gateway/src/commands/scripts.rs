@@ -4,7 +4,8 @@
 //! lost race runs it, only its last run counts. Which script that is has been settled before: see [`Binding`].
 //!
 //! It runs on a thread that serves others, so its limits are [`TIGHT`]. One that reaches them is undone and answers
-//! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits.
+//! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits. One that
+//! uses a key which its draft does not [admit](Draft::admit) gives the same answer.
 
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -14,16 +15,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
-use crate::lua::{Ending, Interpreter, Limits, Run};
+use crate::lua::{Ending, Flagged, Interpreter, Limits, Run};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::script_cache::{CacheDraft, Digest, Script};
+use crate::script_cache::{COMPILED_SOURCE_BYTES, CacheDraft, Digest, Script};
 use crate::session::Session;
+use crate::store::Access;
 use crate::words::{footprint_bytes, is_flush_mode, lowercase};
 
 pub const TIGHT: Limits = Limits {
     time: Duration::from_millis(1),
     memory_bytes: 1 << 20,
-    source_bytes: 8 << 10,
+    source_bytes: *COMPILED_SOURCE_BYTES.start(),
     library_steps: 250e3,
     decoded_bytes: 64 << 10,
 };
@@ -52,11 +54,11 @@ fn with_interpreter<T>(work: impl FnOnce(&Interpreter) -> T) -> T {
     INTERPRETER.with(|interpreter| work(interpreter.get_or_init(|| Interpreter::new(TIGHT))))
 }
 
-/// Answers one command of a script, which has declared these keys. They are sorted.
+/// Answers one command of a script.
 ///
 /// An error that Redis would give too is a reply, which the script may catch. Any other ends the script: it would
 /// otherwise go on by a branch that it never takes in Redis, and store what it never stores there.
-pub type Call = fn(draft: &mut Draft, declared: &[Bytes], words: Vec<Bytes>) -> Answer;
+pub type Call = fn(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Answer;
 
 /// How many of the words after the first three are keys.
 pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
@@ -104,27 +106,21 @@ pub fn bind(cache: &mut CacheDraft, naming: Naming, words: &[Bytes]) -> Binding 
         return Binding::Failed(error.into());
     }
     let script = match naming {
-        Naming::Source => of_source(cache, &words[1]).inspect(|script| cache.remember(script)),
+        Naming::Source => Some(of_source(cache, &words[1])).inspect(|script| cache.remember(script)),
         Naming::Digest => match cache.find(&words[1]) {
             None if cache.is_flushed() || Digest::parse(&words[1]).is_none() => {
                 return Binding::Failed(NO_SCRIPT.into());
             }
             // Redis may have had it: it was given to another gateway, or this one has forgotten it.
-            found => found.ok_or(NO_SCRIPT),
+            found => found,
         },
     };
-    script.map_or_else(|error| Binding::Refused(error.into()), Binding::Script)
+    script.map_or_else(|| Binding::Refused(NO_SCRIPT.into()), Binding::Script)
 }
 
-/// Fails for a source that only Redis takes.
-pub fn of_source(cache: &CacheDraft, source: &Bytes) -> Result<Arc<Script>, Reply> {
-    if source.starts_with(b"#!") {
-        return Err(Reply::fixed_error(
-            "ERR Passive Pool's scripts have no #! line; leave it out, and use EVAL_RO for a script that only reads",
-        ));
-    }
+pub fn of_source(cache: &CacheDraft, source: &Bytes) -> Arc<Script> {
     let script = Script::new(source);
-    Ok(cache.get(script.digest).unwrap_or_else(|| script.into()))
+    cache.get(script.digest).unwrap_or_else(|| script.into())
 }
 
 /// See [`Interpreter::check_syntax`].
@@ -142,23 +138,37 @@ pub fn may_compile_in_redis(error: &Reply) -> bool {
         .any(|it| complaint.ends_with(it))
 }
 
-pub fn run(draft: &mut Draft, binding: &Binding, naming: Naming, words: &[Bytes], call: Call) -> Answer {
+pub fn run(
+    draft: &mut Draft,
+    binding: &Binding,
+    naming: Naming,
+    words: &[Bytes],
+    access: Access,
+    call: Call,
+) -> Answer {
     draft.differs_from_redis |= matches!(binding, Binding::Refused(_));
     let script = match binding {
         Binding::Script(script) => script,
         Binding::Failed(error) | Binding::Refused(error) => return Err(Reply::clone(error)),
     };
     let (keys, arguments) = words[3..].split_at(key_count(words)?);
+    let access = match Flagged::parse(&script.source)?.writes {
+        Some(true) if access == Access::Read => {
+            return Err(Reply::fixed_error(
+                "ERR Can not execute a script with write flag using *_ro command.",
+            ));
+        }
+        Some(false) => Access::Read,
+        _ => access,
+    };
     let before = draft.savepoint();
     let mut time_used = draft.script_time;
     let run = Run { script, keys, arguments, time_used: &mut time_used };
-    let mut declared = keys.to_vec();
-    declared.sort_unstable();
     let mut refusal = None;
     let answer_command = |words: Vec<Bytes>| {
         draft.spend(footprint_bytes(&words));
-        let reply = call(draft, &declared, words).map_err(|error| refusal = Some(error)).ok()?;
-        draft.spend(0).then_some(reply)
+        let reply = call(draft, access, words).map_err(|error| refusal = Some(error)).ok()?;
+        (!draft.is_void()).then_some(reply)
     };
     let ending = with_interpreter(|interpreter| interpreter.run(run, answer_command));
     draft.script_time = time_used;

@@ -5,16 +5,14 @@ use client::{Expiry, VALUE_BYTES_MAX, ValueKind};
 
 use super::expiry::{Clock, set_deadline};
 use super::floats::Float;
-use super::subcommand::bad_subcommand;
 use crate::draft::{Draft, Value};
 use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::words::{lowercase, option_name};
 
-pub const OVERFLOW: Reply = Reply::fixed_error("ERR increment or decrement would overflow");
 pub const TOO_LONG: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");
 /// Redis refuses a longer string too. So that fails only its own command, and a script may catch it.
-const BYTES_MAX_IN_REDIS: usize = 512 << 20;
+pub const BYTES_MAX_IN_REDIS: usize = 512 << 20;
 const TOO_LONG_FOR_REDIS: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
 
@@ -97,6 +95,12 @@ pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Expiry> {
     clock.expiry(options.deadline_ms(now_ms, &words[0]).ok()??, now_ms)
 }
 
+/// The same for SETEX and PSETEX, unless their time is bad.
+pub fn plain_set_expiring(words: &[Bytes], now_ms: u64) -> Option<Expiry> {
+    let clock = if words[0].eq_ignore_ascii_case(b"setex") { Clock::SECONDS } else { Clock::MILLISECONDS };
+    clock.expiry(clock.positive_deadline_ms(&words[2], now_ms, &words[0]).ok()?, now_ms)
+}
+
 fn bulk_or_nil(value: Option<Value>) -> Reply {
     value.map_or(Reply::Nil, |value| Reply::Bulk(value.bytes))
 }
@@ -120,7 +124,7 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
     });
     if allowed {
         let deadline_ms = match options.lifetime {
-            Some(Lifetime::Keep) => old.as_ref().and_then(|old| old.expires_at_ms),
+            Some(Lifetime::Keep) => super::hashes::own_deadline(draft, &words[1])?,
             _ => options.deadline_in(draft, &words[0])?,
         };
         // Even if the key is gone at once, for a WATCH must notice the write.
@@ -138,7 +142,8 @@ pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn set_expiring(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
     let deadline_ms = clock.positive_deadline_ms(&words[2], draft.start_ms(), &words[0])?;
-    draft.put(&words[1], words[3].clone(), Some(deadline_ms));
+    draft.put(&words[1], words[3].clone(), None);
+    set_deadline(draft, &words[1], Some(deadline_ms))?;
     Ok(Reply::OK)
 }
 
@@ -161,7 +166,7 @@ pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
         let deadline_ms = options.deadline_in(draft, &words[0])?;
         // To set the same deadline again is a write, as for EXPIRE. To clear none is not.
         if deadline_ms.or(item.expires_at_ms).is_some() {
-            set_deadline(draft, &words[1], deadline_ms);
+            set_deadline(draft, &words[1], deadline_ms)?;
         }
     }
     Ok(Reply::Bulk(item.bytes))
@@ -252,7 +257,8 @@ pub fn step(words: &[Bytes]) -> Result<i64, Reply> {
 pub fn increment(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let step = step(words)?;
     let old = draft.get_string(&words[1])?;
-    let sum = old.as_ref().map_or(Ok(0), |old| integer(&old.bytes))?.checked_add(step).ok_or(OVERFLOW)?;
+    let sum =
+        old.as_ref().map_or(Ok(0), |old| integer(&old.bytes))?.checked_add(step).ok_or(Reply::OVERFLOW)?;
     draft.put(&words[1], sum.to_string().into(), old.and_then(|old| old.expires_at_ms));
     Ok(Reply::Integer(sum))
 }
@@ -276,29 +282,6 @@ pub fn delete_if_equal(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {
     Ok(Reply::Integer(words[1..].iter().filter(|key| draft.contains(key)).count() as i64))
-}
-
-pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    Ok(Reply::Status(draft.type_name(&words[1])?))
-}
-
-/// MEMORY USAGE: the bytes of a key and its value.
-pub fn memory_usage(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    if &lowercase(&words[1])[..] != b"usage" {
-        return Err(bad_subcommand("memory", &words[1], &["usage"]));
-    }
-    for option in words[3..].chunks(2) {
-        match option {
-            [name, count] if &option_name(name)[..] == b"samples" && integer(count)? >= 0 => {}
-            _ => return Err(Reply::SYNTAX),
-        }
-    }
-    let key = &words[2];
-    Ok(if draft.contains(key) {
-        Reply::Integer((key.len() + draft.value_bytes(key).max(draft.collection_bytes(key)?)) as i64)
-    } else {
-        Reply::Nil
-    })
 }
 
 pub fn rename(draft: &mut Draft, words: &[Bytes]) -> Answer {

@@ -14,7 +14,7 @@ pub fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply
 }
 
 /// Each subcommand that there is, with its [arity](super::Command::arity) in Redis.
-const ARITIES: [(&str, &[(&str, i64)]); 8] = [
+const ARITIES: &[(&str, &[(&str, i64)])] = &[
     (
         "client",
         &[
@@ -25,15 +25,25 @@ const ARITIES: [(&str, &[(&str, i64)]); 8] = [
             ("patient", 3),
             ("info", 2),
             ("list", -2),
+            ("unblock", -3),
+            ("kill", -3),
+            ("tracking", -3),
         ],
     ),
     ("cluster", &[("slots", 2), ("shards", 2), ("nodes", 2), ("info", 2), ("myid", 2), ("keyslot", 3)]),
-    ("command", &[("count", 2), ("list", -2), ("docs", -2), ("info", -2)]),
+    ("command", &[("count", 2), ("list", -2), ("docs", -2), ("info", -2), ("getkeys", -3)]),
     ("config", &[("get", -3), ("set", -4)]),
     ("function", &[("flush", -2), ("list", -2)]),
     ("memory", &[("usage", -3)]),
+    ("object", &[("encoding", 3), ("refcount", 3), ("idletime", 3), ("freq", 3)]),
+    (
+        "pubsub",
+        &[("channels", -2), ("numsub", -2), ("numpat", 2), ("shardchannels", -2), ("shardnumsub", -2)],
+    ),
     ("script", &[("load", 3), ("exists", -3), ("flush", -2), ("kill", 2)]),
     ("slowlog", &[("get", -2), ("len", 2), ("reset", 2)]),
+    ("xgroup", &[("create", -5), ("setid", -5), ("destroy", 4), ("createconsumer", 5), ("delconsumer", 5)]),
+    ("xinfo", &[("stream", -3), ("groups", 3), ("consumers", 4)]),
 ];
 
 /// Redis finds these errors as it queues a command, and then applies nothing of the transaction.

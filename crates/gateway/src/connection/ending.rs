@@ -11,6 +11,7 @@ use std::io;
 use std::time::Duration;
 
 use fabric::Time;
+use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
@@ -64,10 +65,21 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if is_gone || self.intake.input.is_closed {
             note_close(caller, worker);
         }
+        self.follow_kill()?;
+        let caller = &self.session.store.caller;
         if is_gone && (caller.wait().has_given_up() || !self.intake.may_run_on(self.now)) {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
         Ok(())
+    }
+
+    /// Fails after a CLIENT KILL. The client gets those of its replies that its socket takes at once.
+    fn follow_kill(&mut self) -> io::Result<()> {
+        if !self.session.client().is_killed() {
+            return Ok(());
+        }
+        self.output.write().now_or_never();
+        Err(io::Error::other("it was killed"))
     }
 
     /// Comes before each step while the gateway is stopping.
@@ -131,12 +143,13 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// Delivers the last replies. If a socket is closed with input unread, or gets more afterwards, the kernel resets
     /// the connection and drops what it has not sent. So this reads on until the client has left, or has everything.
     pub(super) async fn close(&mut self) -> io::Result<()> {
-        self.session.quitting = true;
+        (self.session.quitting, self.session.subscription) = (true, None);
         self.intake.input.end();
         self.refuse_waiting();
         self.make_room().await?;
         while self.output.is_pending() {
             self.session.store.task.yield_if_due(self.now).await;
+            self.follow_kill()?;
             self.transfer().await?;
         }
         self.make_room().await?;

@@ -8,10 +8,13 @@
 
 mod admission;
 mod ending;
+mod feed;
 mod memory;
 mod pause;
 
+use std::future::poll_fn;
 use std::io;
+use std::task::Poll;
 use std::time::Duration;
 
 use fabric::Time;
@@ -20,6 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::admission::Admission;
 use self::ending::Stop;
+use self::feed::Feed;
 use self::pause::REFILL_TIME;
 use crate::activity::Finished;
 use crate::budget::RESERVE_BYTES;
@@ -115,6 +119,7 @@ pub async fn serve(
         caller.wait().note_hold_up(now + REFILL_TIME);
     }
     let work = async {
+        connection.session.client().waker.register(&poll_fn(|it| Poll::Ready(it.waker().clone())).await);
         connection.run().await?;
         connection.admission.leave();
         Box::pin(connection.close()).await
@@ -130,6 +135,10 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     async fn run(&mut self) -> io::Result<()> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
+            if let Err(gap) = Feed::of(&self.session).fill(&mut self.output) {
+                tracing::warn!(peer = self.session.client().address, "closed a connection: {gap}");
+                break;
+            }
             self.make_room().await?;
             if self.session.store.worker.has_resumed_after(self.reviewed_at) {
                 Box::pin(self.review_pause()).await?;
@@ -213,7 +222,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     fn turn_due_at(&self) -> Option<Time> {
-        self.intake.turn_due_at(self.pipeline.waiting_since()?)
+        self.intake
+            .turn_due_at(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
     }
 
     /// Refuses all that has come and has not begun, and what follows until those refusals have had their turn.
@@ -248,8 +258,14 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.session.store.walk_until.set(silence_max.map(|limit| self.now + limit).or(self.turn_due_at()));
         let is_last = self.pipeline.has_one_command();
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
-        let worker = self.session.store.worker.clone();
+        let (worker, task) = (self.session.store.worker.clone(), self.session.store.task.clone());
+        let (may_block, feed) = (self.pipeline.may_next_block(), Feed::of(&self.session));
         let write_when_due = async {
+            if may_block {
+                until(|| task.is_blocked.get()).await;
+                self.admission.leave();
+                feed.while_blocked(&mut self.output).await;
+            }
             until(|| worker.recently() > self.written_at + WRITE_DELAY_MAX).await;
             self.output.write_meanwhile().await
         };
@@ -270,8 +286,13 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             && self.intake.input.is_between_requests()
             && !self.intake.may_pipeline_have_written();
         for done in replies {
+            // Clients send a blocking command again when its connection closes. An error would end many a worker.
+            if may_block && done.reply == Reply::STOPPING && !self.intake.may_pipeline_have_written() {
+                self.session.quitting = true;
+                continue;
+            }
             self.intake.has_written |= store.turn_wrote.get() && !done.reply.is_unavailable();
-            let took = self.now - done.arrived_at;
+            let took = self.now - done.arrived_at.max(task.unblocked_at.get());
             let client = self.session.client();
             let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };
             store.worker.recorder.record(&store.worker.shared.activity, &*store.worker.host, finished);
@@ -333,6 +354,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let must_look_again = || {
             let is_stopping = worker.shared.is_stopping() && !self.session.quitting;
             (is_stopping && !has_seen_stop)
+                || self.session.client().is_killed()
                 || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };
@@ -346,11 +368,13 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
         let read =
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
+        let (feed, unsent_bytes) = (Feed::of(&self.session), self.output.unsent_bytes());
         tokio::select! {
             biased;
             () = self.output.write(), if writing => {}
             read = read => read?,
             () = account.eviction() => {}
+            () = feed.news(unsent_bytes) => {}
             () = rest => {}
         }
         fabric::tcp::expect_more();

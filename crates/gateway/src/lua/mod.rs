@@ -3,6 +3,8 @@
 //! Each thread has one interpreter, which keeps the scripts that it has compiled. `sandbox.lua` decides what a
 //! script can see and do.
 
+mod compiler;
+mod flags;
 mod frames;
 mod json;
 mod libraries;
@@ -19,6 +21,10 @@ use bytes::Bytes;
 use mlua::chunk::ChunkMode;
 use mlua::{Function, Lua, LuaOptions, LuaString, StdLib, Table, Value};
 
+use self::compiler::CHUNK_NAME;
+pub use self::compiler::start as start_compiler;
+pub use self::flags::Flagged;
+pub use self::numbers::double;
 use self::patterns::Search;
 use self::watch::{SMALL_RUN_BYTES, Watch, processor_time, stop};
 use crate::reply::Reply;
@@ -44,7 +50,7 @@ pub struct Limits {
     /// Of the processor, so that a busy machine does not make a script seem slow.
     pub time: Duration,
     pub memory_bytes: usize,
-    /// The compiler cannot be interrupted, and its time can grow with the square of this.
+    /// A longer script runs only once the [`compiler`] has been through it.
     pub source_bytes: usize,
     /// For one call of a library function, at worst. A step is about a nanosecond or two.
     pub library_steps: f64,
@@ -167,18 +173,27 @@ impl Interpreter {
         let mut compiled = self.compiled.borrow_mut();
         if let Some(function) = compiled.get(&script.digest) {
             return Ok(Ok(function.clone()));
-        } else if script.source.len() > self.limits.source_bytes.min(SOURCE_BYTES_MAX) {
-            return Err(stop());
         }
-        // Lua does not check bytecode, which could therefore do anything.
-        let chunk = self.lua.load(&script.source[..]).set_mode(ChunkMode::Text).set_name("@user_script");
-        let function = match chunk.set_environment(self.globals.clone()).into_function() {
-            Err(mlua::Error::SyntaxError { message, .. }) => {
-                return Ok(Err(Reply::error(format!(
-                    "ERR Error compiling script (new function): {message}"
-                ))));
+        let load = |code: &[u8], mode| {
+            let chunk = self.lua.load(code).set_mode(mode).set_name(CHUNK_NAME);
+            chunk.set_environment(self.globals.clone()).into_function()
+        };
+        let function = if script.source.len() > self.limits.source_bytes.min(SOURCE_BYTES_MAX) {
+            load(&compiler::bytecode(script).ok_or_else(stop)?, ChunkMode::Binary)?
+        } else {
+            let body = match Flagged::parse(&script.source) {
+                Ok(flagged) => flagged.body,
+                Err(error) => return Ok(Err(error)),
+            };
+            // Lua does not check bytecode, so a client's own could do anything.
+            match load(body, ChunkMode::Text) {
+                Err(mlua::Error::SyntaxError { message, .. }) => {
+                    return Ok(Err(Reply::error(format!(
+                        "ERR Error compiling script (new function): {message}"
+                    ))));
+                }
+                function => function?,
             }
-            function => function?,
         };
         if compiled.len() == COMPILED_MAX {
             compiled.clear();

@@ -6,7 +6,7 @@ pub fn argument(number: f64) -> String {
     if is_whole { (number as i64).to_string() } else { shortest(number) }
 }
 
-/// A number that a script returns as `{double = …}`.
+/// A score, or a number that a script returns as `{double = …}`.
 pub fn double(number: f64) -> String {
     match number {
         0.0 => number.to_string(),

@@ -61,15 +61,23 @@ pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
             Ok(Value::Table(table))
         }
         Reply::Integer(number) => Ok(Value::Number(*number as f64)),
-        Reply::Bulk(bytes) => lua.create_string(bytes).map(Value::String),
-        Reply::Array(items) | Reply::Pairs(items) => {
-            let table = lua.create_table_with_capacity(items.len(), 0)?;
-            items.iter().try_for_each(|item| table.raw_push(from_reply(lua, item)?))?;
-            Ok(Value::Table(table))
+        Reply::Bulk(bytes) | Reply::Marked(_, bytes) => lua.create_string(bytes).map(Value::String),
+        Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) | Reply::Couples(items) => {
+            from_replies(lua, items)
+        }
+        Reply::Sections(items) => {
+            let couples = mlua::Result::<Vec<_>>::from_iter(items.chunks(2).map(|it| from_replies(lua, it)))?;
+            lua.create_sequence_from(couples).map(Value::Table)
         }
         // No command that a script may call answers with any other kind.
         _ => Ok(Value::Boolean(false)),
     }
+}
+
+fn from_replies(lua: &Lua, items: &[Reply]) -> mlua::Result<Value> {
+    let table = lua.create_table_with_capacity(items.len(), 0)?;
+    items.iter().try_for_each(|item| table.raw_push(from_reply(lua, item)?))?;
+    Ok(Value::Table(table))
 }
 
 /// This is part of the script's time, so it also gives up once that is up.

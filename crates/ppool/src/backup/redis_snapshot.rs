@@ -27,13 +27,17 @@ pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Re
 
 /// The error says what kind of keys this is among, which a pool cannot hold.
 fn entry(&Key { database, ref name, expires_at_ms, ref value }: &Key) -> Result<Entry, &'static str> {
-    let (kind, value) = match value {
+    let (kind, value): (_, bytes::Bytes) = match value {
         _ if database != 0 => return Err("keys of databases other than 0"),
         Value::String(string) => (ValueKind::STRING, string.clone().into()),
         Value::Hash(pairs) if pairs.is_empty() => return Err("hashes without fields"),
         Value::Hash(pairs) => {
             let distinct = IndexMap::<_, _>::from_iter(pairs.iter().map(|[field, value]| (field, value)));
-            (ValueKind::HASH, gateway::encode_hash(distinct))
+            let mut encoded = Vec::new();
+            distinct
+                .into_iter()
+                .for_each(|(field, value)| types::flat::put_pair(&mut encoded, field, Some(value)));
+            (ValueKind::HASH, encoded.into())
         }
         Value::TooLarge("strings" | "hashes") => return Err(TOO_LARGE),
         other => return Err(other.kind()),

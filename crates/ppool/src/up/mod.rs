@@ -90,6 +90,9 @@ pub struct Args {
     /// Threads in each gateway
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     gateway_threads: Option<u16>,
+    /// The gateways' --timeout-ms
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    gateway_timeout_ms: Option<u32>,
     /// The gateways' --order
     // `key` is faster for deep pipelines; see gateway/src/args.rs and journal/pipelines.md. Off, as it gives up Redis's
     // order. Choose it for pipelines of unrelated requests.

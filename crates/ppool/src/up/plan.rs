@@ -289,6 +289,9 @@ impl Planner<'_> {
                 args.gateway_threads.unwrap_or_else(|| share_of_cores_up_to(2 * args.gateways, 16)),
             );
             node.argv.extend(args.gateway_order.iter().flat_map(|order| ["--order".into(), order.clone()]));
+            node.argv.extend(
+                args.gateway_timeout_ms.iter().flat_map(|ms| ["--timeout-ms".into(), ms.to_string()]),
+            );
             node.argv.extend(args.cluster.then(|| "--cluster".into()));
             node.argv.extend(args.allow_flush.then(|| "--allow-flush".into()));
             node.argv.extend(args.patient.then(|| "--patient".into()));

@@ -19,14 +19,29 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// The first line of the reply, or a value.
-    async fn ask(&self, gateway: usize, command: String) -> String {
+    fn connect(&self, gateway: usize) -> Client {
         let id = self.pool.operator().random();
         Client::connect(&self.pool.world, &self.gateways[gateway].service, id, 1000)
-            .pipeline(&[command])
-            .await
-            .pop()
-            .expect("it answers")
+    }
+
+    /// The first line of the reply, or a value.
+    async fn ask(&self, gateway: usize, command: String) -> String {
+        self.connect(gateway).pipeline(&[command]).await.pop().expect("it answers")
+    }
+
+    async fn expect(&self, gateway: usize, command: &str, start: &str) -> Result<(), String> {
+        let reply = self.ask(gateway, command.into()).await;
+        reply.starts_with(start).then_some(()).ok_or(format!("{command} got {reply}"))
+    }
+
+    /// Cuts a gateway off from these boxes, until the time that it returns.
+    fn cut(&self, gateway: usize, boxes: Range<usize>) -> fabric::Time {
+        let Pool { world, network, .. } = &*self.pool;
+        let until = world.now() + ms(10_000);
+        for model in &network.boxes[boxes] {
+            network.cut(Some(self.gateways[gateway].process.clone()), Some(model.process()), until);
+        }
+        until
     }
 
     /// Reads as a cluster client does. Returns the last answer, and who gave it.
@@ -81,11 +96,7 @@ fn play_on(boxes: usize, story: impl AsyncFnOnce(Cluster, usize) -> Result<(), S
 /// Cuts one gateway off from `cut` of so many `boxes`, for a while.
 fn play(boxes: usize, cut: Range<usize>) {
     play_on(boxes, async move |cluster, victim| {
-        let Pool { world, network, .. } = &*cluster.pool;
-        let until = world.now() + ms(10_000);
-        for model in &network.boxes[cut] {
-            network.cut(Some(cluster.gateways[victim].process.clone()), Some(model.process()), until);
-        }
+        let (world, until) = (&cluster.pool.world, cluster.cut(victim, cut));
         world.sleep(ms(3000)).await;
         cluster.expect_homes(Some(victim)).await?;
 
@@ -160,5 +171,33 @@ fn a_gateway_that_starts_cut_off_sends_its_clients_away() {
 /// The others read only the first three boxes.
 #[test]
 fn a_gateway_that_reaches_only_later_boxes_sends_its_clients_away() {
-    play(5, 0..3);
+    play(9, 0..7);
+}
+
+#[test]
+fn of_two_gateways_that_share_no_box_only_one_publishes() {
+    play_on(6, async |cluster, victim| {
+        let other = (victim + 1) % GATEWAYS;
+        cluster.cut(victim, 0..3);
+        cluster.cut(other, 3..6);
+        cluster.pool.world.sleep(ms(3000)).await;
+        cluster.expect(victim, "PUBLISH c x", "-UNAVAILABLE").await?;
+        cluster.expect(other, "PUBLISH c x", ":0").await
+    });
+}
+
+/// They take the setting from each other's cards.
+#[test]
+fn a_gateway_that_reaches_most_boxes_but_none_of_the_first_is_seen() {
+    play_on(7, async |cluster, victim| {
+        cluster.cut(victim, 0..3);
+        cluster.pool.world.sleep(ms(3000)).await;
+        cluster.ask(victim, "CONFIG SET notify-keyspace-events El".into()).await;
+        cluster.pool.world.sleep(ms(1000)).await;
+        let mut client = cluster.connect((victim + 1) % GATEWAYS);
+        client.pipeline(&["CONFIG GET notify-keyspace-events".into()]).await;
+        let [_, setting] = [client.reply().await, client.reply().await].map(Result::unwrap);
+        (setting == "lE").then_some(()).ok_or(format!("another gateway has {setting:?}"))?;
+        cluster.expect(victim, "PUBLISH c x", ":0").await
+    });
 }

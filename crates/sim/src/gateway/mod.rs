@@ -4,8 +4,11 @@
 //! saw. With `SEED` set, only that seed runs, and its trace is printed.
 
 mod backlogs;
+mod blocking;
+mod calm;
 mod cut_off;
 mod deadlines;
+mod events;
 mod given_up;
 mod handover;
 mod libraries;
@@ -14,6 +17,7 @@ mod order;
 mod overload;
 mod patience;
 mod replies;
+mod script_batches;
 mod slow_scripts;
 mod socket;
 mod times;
@@ -136,10 +140,12 @@ impl Scene {
     }
 
     fn connect_to(&self, thread: usize) -> Client {
-        let dice = &self.pool.world.dice;
-        let service = self.threads.borrow()[thread].service.clone();
         // A small buffer cuts requests and replies at any byte.
-        let bytes = dice.pick(&[7, 100, 10_000]);
+        self.connect_with(thread, self.pool.world.dice.pick(&[7, 100, 10_000]))
+    }
+
+    fn connect_with(&self, thread: usize, bytes: usize) -> Client {
+        let service = self.threads.borrow()[thread].service.clone();
         self.connections_made.update(|count| count + 1);
         Client::connect(&self.pool.world, &service, self.connections_made.get(), bytes)
     }

@@ -56,7 +56,7 @@ impl Frame {
                 }
                 frame.bulk = Some(bytes);
             }
-            ("*" | "%" | "~", Ok(count)) if count <= limits.elements => {
+            ("*" | "%" | "~" | ">", Ok(count)) if count <= limits.elements => {
                 let count = if kind == "%" { 2 * count } else { count };
                 for _ in 0..count {
                     frame.elements.push(Box::pin(Frame::read(input, limits)).await?);

@@ -4,16 +4,17 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use super::{Wire, encode, installed, port};
+use super::{Wire, encode, installed, port, start_patient};
 use crate::common::{Pool, eventually, finish, succeeds};
 
 pub const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pool/gateway");
 const TICKET_SALE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/ticket_sale.py");
+const WHOLE_SALE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/whole_sale.py");
 
 #[test]
 fn redis_cli_and_redis_benchmark() {
     let Some(_) = installed("redis-tools", &["redis-benchmark", "--version"]) else { return };
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let address = pool.node("gateway0").addr;
     let shell = |line: &str| succeeds(Command::new("sh").args(["-c", line]).env("PORT", port(&address)));
     assert_eq!(shell("redis-cli -p $PORT set seat mine nx; redis-cli -3 -p $PORT get seat"), "OK\nmine\n");
@@ -103,6 +104,28 @@ fn limits() {
 }
 
 #[test]
+fn celery() {
+    run_script("Celery", &["python3", "-c", "import celery, redis"], "with_celery.py");
+}
+
+#[test]
+fn socket_io() {
+    let probe = ["node", "-e", "require('socket.io'); require('@socket.io/redis-adapter')"];
+    run_script("socket.io", &probe, "with_socket_io.js");
+}
+
+#[test]
+fn bullmq() {
+    let Some(_) = installed("bullmq", &["node", "-e", "require.resolve('bullmq')"]) else { return };
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    // In a build that is hardly optimized its scripts need the slow lane, so it gets longer than `succeeds` would wait.
+    let address = super::spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--threads", "2"]);
+    let script = format!("{SCRIPTS}/with_bullmq.js");
+    let output = Command::new("timeout").args(["600", "node", &script, port(&address)]).output().unwrap();
+    assert!(output.status.success() && output.stdout == b"done\n", "{output:?}");
+}
+
+#[test]
 fn redlock() {
     run_script("redlock", &["node", "-e", "require('redlock')"], "with_redlock.js");
 }
@@ -134,4 +157,14 @@ fn the_ticket_sale_runs_to_its_end_while_a_box_is_killed() {
             "{output:?}"
         );
     });
+}
+
+#[test]
+fn the_whole_sale_prints_one_ticket_for_each_seat() {
+    let Some(_) = installed("redis-py", &["python3", "-c", "import redis"]) else { return };
+    let (_pool, [address]) = super::blocking::patient_pool(&[]);
+    let flags = ["--port", port(&address), "--seats", "60", "--hold", "3"];
+    let output = Command::new("timeout").args(["600", "python3", WHOLE_SALE]).args(flags).output().unwrap();
+    let has_sold_all = output.stdout.ends_with(b"all 60 seats sold and printed, none twice\n");
+    assert!(output.status.success() && has_sold_all, "{output:?}");
 }

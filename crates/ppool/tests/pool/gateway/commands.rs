@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use super::{Wire, spawn_gateway};
+use super::{Wire, spawn_gateway, start_patient};
 use crate::common::{Pool, eventually, free_address, metric};
 
 fn connect(pool: &Pool) -> Wire {
@@ -12,7 +12,7 @@ fn connect(pool: &Pool) -> Wire {
 
 #[test]
 fn keys_expire_and_tell_their_time() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     let setters = ["SET k v EX 5000", "SET k v PX 5000000", "SETEX k 5000 v", "PSETEX k 5000000 v"];
     for command in setters.into_iter().chain(["EXPIRE k 5000", "PEXPIRE k 5000000", "GETEX k EX 5000"]) {
@@ -32,7 +32,7 @@ fn keys_expire_and_tell_their_time() {
 
 #[test]
 fn what_is_not_allowed_is_refused_whole() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     connect(&pool).expect(
         "MULTI => +OK
          SET a 1 => +QUEUED
@@ -45,13 +45,13 @@ fn what_is_not_allowed_is_refused_whole() {
          FLUSHALL => -ERR flushing is off...
          WAIT 1 0 => :1
          BGSAVE => -ERR unknown command 'BGSAVE': every write is durable ...
-         LPUSH list 1 => -ERR unknown command 'LPUSH'...",
+         FCALL f 0 => -ERR unknown command 'FCALL'...",
     );
 }
 
 #[test]
 fn gets_and_sets_of_one_key_see_each_other() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     let replies = wire.pipeline(&["GET k", "GET k", "SET k a", "GET k", "SET k b", "SET k c", "GET k"]);
     assert_eq!(replies, ["$-1", "$-1", "+OK", "$1 a", "+OK", "+OK", "$1 c"]);
@@ -60,7 +60,7 @@ fn gets_and_sets_of_one_key_see_each_other() {
 
 #[test]
 fn watch_notices_a_key_that_came_and_went() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let (mut watcher, mut other) = (connect(&pool), connect(&pool));
     watcher.expect("WATCH seat => +OK");
     other.expect("SET seat taken => +OK");
@@ -70,7 +70,7 @@ fn watch_notices_a_key_that_came_and_went() {
 
 #[test]
 fn watch_of_a_key_that_has_expired_lets_exec_run() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     for seat in 0..10 {
         wire.expect(&format!("SET seat{seat} held PX 5 => +OK"));
@@ -82,7 +82,7 @@ fn watch_of_a_key_that_has_expired_lets_exec_run() {
 
 #[test]
 fn time_in_a_transaction_is_the_instant_at_which_its_keys_were_seen() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     wire.expect("SET seat held PXAT 9000000000000 => +OK");
     for _ in 0..2000 {
@@ -119,7 +119,7 @@ fn racing_transfers_through_two_gateways_keep_the_sum() {
 
 #[test]
 fn limits_refuse_one_command_and_spare_its_neighbours() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let (largest, long_key) = ("v".repeat(1 << 20), format!("{{t}}{}", "k".repeat(1022)));
     let mut wire = connect(&pool);
     wire.expect(&format!(
@@ -192,7 +192,7 @@ fn refusals_say_what_became_of_the_command_and_are_counted() {
 /// A matcher that goes back takes the pattern's length times the field's, and could only refuse this.
 #[test]
 fn a_long_pattern_is_matched_against_a_long_field() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let (field, pattern) = ("a".repeat(1_040_000), format!("*{}b", "a".repeat(254)));
     Wire::connect(&pool.node("gateway0").addr).expect(&format!(
         "HSET hash {field} 1 => :1

@@ -1,5 +1,7 @@
 //! Clients that misbehave harm only themselves.
 
+use std::io::{BufRead, ErrorKind};
+
 use super::transport::{Transport, with_and_without_tls};
 use super::{Wire, encode, port, spawn_gateway};
 use crate::common::{Pool, eventually, free_address, metric};
@@ -44,17 +46,45 @@ fn hoarders_are_evicted_and_others_served() {
     let never_read = format!("MGET{}\r\n", " big".repeat(32)).repeat(300);
     let never_finished = format!("*99\r\n{}", format!("${}\r\n{value}\r\n", value.len()).repeat(32));
     let never_executed = format!("MULTI\r\n{}", encode(&["SET", "k", &value]).repeat(32));
+    // Their replies stop piling up, so they need not be evicted.
+    let small_unread = "GET big\r\n".repeat(10_000);
     let mut hoarders = Vec::new();
-    for (count, attack) in (1..).zip([&never_read, &never_finished, &never_executed].repeat(16)) {
+    for (count, attack) in
+        (1..).zip([&never_read, &never_finished, &never_executed, &small_unread].repeat(16))
+    {
         let mut hoarder = Wire::connect(&address);
         // It may be closed before it has sent everything.
         let _ = hoarder.send(attack);
-        hoarders.push(hoarder);
+        hoarders.push((hoarder, attack));
         modest.expect(&format!("INCR served => :{count} \n STRLEN big => :{}", value.len()));
     }
-    // Each holds at least 4 MiB.
+    // Each of the other 48 holds at least 4 MiB.
     eventually("most are evicted", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
     modest.expect("PING => +PONG");
+    // As docs/redis.md states it, for one thread and a cache that holds one value.
+    assert_peak_below(&pool, &address, (32 + 1) * 5 / 4 + 48 + 8);
+
+    let mut evicted = 0;
+    for (hoarder, attack) in hoarders {
+        evicted += usize::from(match attack {
+            _ if *attack == never_read => is_refused(hoarder, "", 1 + 2 * 32),
+            _ if *attack == never_finished => is_refused(hoarder, &"$0\r\n\r\n".repeat(99 - 32), 1),
+            _ if *attack == never_executed => is_refused(hoarder, "EXEC\r\n", 1 + 32 + 1),
+            _ => false,
+        });
+    }
+    assert!(evicted >= 40, "only {evicted} hoarders have lost what they held");
+}
+
+/// Sends the `rest` of a request. Returns whether so many `lines` of replies bring a refusal for want of memory, or a close.
+fn is_refused(mut wire: Wire, rest: &str, lines: usize) -> bool {
+    let _ = wire.send(rest);
+    let mut replies = wire.0.lines();
+    (0..lines).any(|_| match replies.next() {
+        Some(Ok(line)) => line.starts_with("-UNAVAILABLE this connection holds more memory"),
+        Some(Err(error)) => error.kind() == ErrorKind::ConnectionReset,
+        None => true,
+    })
 }
 
 /// Made all at once, these replies would take 2 GiB before any connection was charged for them.
@@ -70,10 +100,15 @@ fn folds_of_large_values_are_charged_as_they_go() {
     let mut hoarders = Vec::from_iter((0..64).map(|_| Wire::connect(&address)));
     hoarders.iter_mut().for_each(|hoarder| hoarder.send(&"GETRANGE big 0 -1\r\n".repeat(64)).unwrap());
     eventually("most are evicted", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(48.0));
-    let pid = pool.pid(&format!("gateway-{}", port(&address)));
+    assert_peak_below(&pool, &address, 768);
+}
+
+#[track_caller]
+fn assert_peak_below(pool: &Pool, address: &str, bound_mib: u64) {
+    let pid = pool.pid(&format!("gateway-{}", port(address)));
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
-    assert!(peak_kib.parse::<u64>().unwrap() < 768 << 10, "{peak_kib} KiB");
+    assert!(peak_kib.parse::<u64>().unwrap() < bound_mib << 10, "{peak_kib} KiB");
 }
 
 #[test]

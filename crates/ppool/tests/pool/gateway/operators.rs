@@ -1,16 +1,17 @@
 //! What an operator can ask a gateway, and how one is stopped.
 
+use std::io::BufRead;
 use std::process::Command;
 
 use rustix::process::Signal;
 use testkit::{Pool, Wire, eventually, finish, free_address, installed, is_running, metric, signal};
 
-use super::port;
 use super::transport::{Transport, with_and_without_tls};
+use super::{port, start_patient};
 
 #[test]
 fn info_the_client_list_and_the_slow_log_cover_all_threads() {
-    let pool = Pool::start(&["--gateway-threads", "2"]);
+    let pool = start_patient(&["--gateway-threads", "2"]);
     let address = pool.node("gateway0").addr;
     let mut shop = Wire::connect(&address);
     shop.expect("CLIENT SETNAME shop => +OK");
@@ -41,7 +42,7 @@ fn info_the_client_list_and_the_slow_log_cover_all_threads() {
 
 #[test]
 fn the_hottest_key_is_named() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
     let key = |index| if index % 4 == 0 { "front-row".into() } else { format!("seat{index}") };
     wire.pipeline(&Vec::from_iter((0..20_000).map(|index| format!("GET {}", key(index)))));
@@ -50,7 +51,7 @@ fn the_hottest_key_is_named() {
 
 #[test]
 fn info_counts_few_keys_exactly_and_estimates_many() {
-    let pool = Pool::start(&["--keys", "20000", "--gateway-order", "key"]);
+    let pool = start_patient(&["--keys", "20000", "--gateway-order", "key"]);
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
     wire.expect("SET sold 1 => +OK \n HSET cart seat 7 => :1 \n SET held 1 EX 5000 => +OK");
     eventually("it counts them", || wire.call("INFO keyspace").contains("db0:keys=3,expires=1,"));
@@ -67,7 +68,7 @@ fn info_counts_few_keys_exactly_and_estimates_many() {
 fn redis_exporter_and_redis_cli_read_the_figures() {
     let exporter = "prometheus-redis-exporter";
     let Some(_) = installed(exporter, &[exporter, "--version"]) else { return };
-    let mut pool = Pool::start(&[]);
+    let mut pool = start_patient(&[]);
     let gateway = pool.node("gateway0").addr;
     Wire::connect(&gateway).pipeline(&vec!["GET nobody"; 500]);
     pool.redis().write(0..7, 0, 10);
@@ -113,3 +114,43 @@ fn a_gateway_that_is_stopped_answers_what_it_has_been_sent(transport: Transport)
 }
 
 with_and_without_tls!(a_gateway_that_is_stopped_answers_what_it_has_been_sent,);
+
+#[test]
+fn clients_are_killed_on_any_thread_and_none_may_track_keys() {
+    let pool = start_patient(&[]);
+    let [mut idle, named, mut blocked, mut listening, mut operator] = [(); 5].map(|()| {
+        let mut wire = Wire::connect(&pool.node("gateway0").addr);
+        wire.expect("ROLE => *3 $6 master :0 *0");
+        wire
+    });
+    let (id, address) = (idle.call("CLIENT ID"), named.0.get_ref().local_addr().unwrap());
+    listening.call("SUBSCRIBE news");
+    blocked.send("BLPOP jobs 0\r\n").unwrap();
+    eventually("it waits", || operator.call("CLIENT LIST").contains("flags=b"));
+    operator.expect(&format!(
+        "CLIENT TRACKING ON OPTIN => -ERR CLIENT TRACKING is not supported... \n CLIENT TRACKING OFF => +OK
+         CLIENT KILL TYPE normal LIMB 1 => -ERR syntax error \n CLIENT KILL MAXAGE 9000 => :0
+         CLIENT KILL ID {} => :1 \n CLIENT KILL {address} => +OK \n CLIENT KILL {address} => -ERR No such client
+         CLIENT KILL TYPE pubsub => :1 \n CLIENT KILL USER default => :1",
+        &id[1..]
+    ));
+    assert!([idle, named, blocked, listening].iter_mut().all(Wire::is_closed));
+    operator.expect("CLIENT KILL TYPE normal SKIPME no => :1");
+    assert!(operator.is_closed());
+}
+
+#[test]
+fn a_gateway_is_ready_while_it_reaches_the_pool() {
+    let mut pool = Pool::start(&[]);
+    let address = pool.node("gateway0").flag("--metrics").unwrap().to_string();
+    let answers = |status: &str| {
+        let (mut wire, mut line) = (Wire::connect(&address), String::new());
+        _ = wire.send("GET /ready HTTP/1.1\r\n\r\n").and_then(|()| wire.0.read_line(&mut line));
+        line.contains(status)
+    };
+    eventually("it is ready", || answers(" 200 "));
+    ["box0", "box1"].into_iter().for_each(|name| pool.kill(name));
+    eventually("it is not", || answers(" 503 "));
+    ["box0", "box1"].into_iter().for_each(|name| pool.revive(name));
+    eventually("it is ready again", || answers(" 200 "));
+}

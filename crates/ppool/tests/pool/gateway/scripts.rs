@@ -2,12 +2,10 @@
 
 use std::thread;
 
-use testkit::{Pool, Redis, Reply, Wire, free_address, metric};
+pub use testkit::SLOWLY;
+use testkit::{Pool, Redis, Reply, Wire, eventually, free_address, metric};
 
 use super::spawn_gateway;
-
-/// Too much for a serving thread on any machine, so a script that has it goes to the slow lane.
-pub const SLOWLY: &str = "local ballast = string.rep('x', 2e6) ";
 
 struct Scene {
     _pool: Pool,
@@ -52,23 +50,144 @@ fn a_script_that_raises_an_error_changes_nothing() {
         let write_then = |rest| format!("{lane} redis.call('SET', KEYS[1], 'text') {rest}");
         scene.assert_fails(&write_then("error('sold out')"), &["k"], "ERR user_script:1: sold out");
         scene.assert_fails(&write_then("redis.call('INCR', KEYS[1])"), &["k"], "not an integer");
-        scene.assert_fails(&write_then("redis.call('GET', 'other')"), &["k"], "given in KEYS");
+        let raised = "ERR user_script:1: no script:";
+        scene.assert_fails(&write_then("redis.call('SET', 'other', 1) error('no')"), &["k"], raised);
         scene.assert_fails(&write_then("redis.call('FLUSHALL')"), &["k"], "not allowed from script");
-        scene.assert_fails(&write_then("redis.call('SET', KEYS[2], 1) error('no')"), &["k", "other"], "no");
+        scene.assert_fails(&write_then("redis.call('SET', KEYS[2], 1) error('no')"), &["k", "other"], raised);
         assert_eq!(scene.redis.call(&["EXISTS", "k", "other"]), Reply::Integer(0));
     }
+}
+
+/// Or else a gateway whose clock is behind would show the field again. A watch tells that the key has been written.
+#[test]
+fn a_script_that_only_reads_stores_that_a_field_has_lapsed() {
+    let mut scene = Scene::start();
+    let mut wire = Wire::connect(&scene.address);
+    for lane in ["", SLOWLY] {
+        wire.pipeline(&["HSET h stays 1 goes 2", "HPEXPIRE h 100 FIELDS 1 goes", "SET sign 1 PX 100"]);
+        eventually("the deadline has passed", || wire.call("GET sign") == "$-1");
+        wire.expect("WATCH h => +OK");
+        let count = format!("{lane} return redis.call('HLEN', KEYS[1])");
+        assert_eq!(scene.redis.call(&["EVAL_RO", &count, "1", "h"]), Reply::Integer(1));
+        wire.expect("MULTI => +OK \n PING => +QUEUED \n EXEC => *-1");
+    }
+}
+
+#[test]
+fn a_script_uses_keys_that_it_was_not_given_and_never_acts_on_a_guess() {
+    let mut scene = Scene::start();
+    for lane in ["", SLOWLY] {
+        scene.redis.call(&["MSET", "first", "second", "second", "third", "third", "40", "runs", "0"]);
+        let follow = format!(
+            "{lane} redis.call('INCR', 'runs') local key = 'first'
+            for _ = 1, 2 do
+                local is_ok, found = pcall(redis.call, 'GET', key)
+                if not (is_ok and found) then return redis.call('SET', 'misled', 1) end
+                key = found
+            end
+            while not redis.call('GET', key) do end
+            return redis.call('INCR', key)"
+        );
+        assert_eq!(scene.eval(&follow, &[]), Reply::Integer(41));
+        assert_eq!(scene.eval(&follow, &["runs", "misled"]), Reply::Integer(42));
+        for command in [&["MULTI"][..], &["INCR", "runs"], &["EVAL", &follow, "0"], &["INCR", "third"]] {
+            scene.redis.call(command);
+        }
+        assert_eq!(scene.redis.call(&["EXEC"]), Reply::Array([3, 43, 44].map(Reply::Integer).into()));
+        assert_eq!(scene.redis.call(&["INCR", "runs"]), Reply::Integer(5));
+        assert_eq!(scene.redis.call(&["EXISTS", "misled"]), Reply::Integer(0));
+    }
+}
+
+#[test]
+fn a_script_finds_many_keys_in_one_run_and_an_endless_search_is_refused() {
+    let mut scene = Scene::start();
+    // More than it has runs.
+    let count = "local sum = 0 for n = 1, 300 do sum = sum + redis.call('INCR', 'seat' .. n) end return sum";
+    assert_eq!(scene.eval(count, &[]), Reply::Integer(300));
+    assert_eq!(scene.eval(count, &[]), Reply::Integer(600));
+    let endless =
+        format!("{SLOWLY} for n = 1, 1e9 do redis.call('EXISTS', '{{row' .. n % 32 .. '}}' .. n) end");
+    scene.assert_fails(&endless, &[], "4096 keys");
+}
+
+#[test]
+fn racing_scripts_that_name_a_key_after_a_counter_each_get_their_own() {
+    let mut scene = Scene::with_threads("2");
+    let add = "return redis.call('INCR', 'job' .. redis.call('INCR', KEYS[1]))";
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            let mut redis = Redis::connect(&scene.address);
+            scope.spawn(move || {
+                (0..10).for_each(|_| assert_eq!(redis.call(&["EVAL", add, "1", "id"]), Reply::Integer(1)))
+            });
+        }
+    });
+    assert_eq!(scene.redis.call(&["INCR", "id"]), Reply::Integer(61));
+    assert_eq!(scene.redis.call(&["DBSIZE"]), Reply::Integer(61));
+}
+
+#[test]
+fn pipelined_scripts_take_effect_in_order_and_each_fails_alone() {
+    let mut scene = Scene::start();
+    let add = "local id = redis.call('INCR', KEYS[1]) redis.call('SET', 'job' .. id, KEYS[2])";
+    let endings =
+        ["", "", "error('no')", "", SLOWLY, "", "redis.call('GET', ('k'):rep(2000))", "", "struct.pack()"];
+    let endings = endings.repeat(3);
+    let command = |ending| {
+        ["EVAL", &format!("{add} {ending} return id"), "2", "id", "other"]
+            .map(|word| word.to_owned().into())
+            .into()
+    };
+    let mut id = 0;
+    for (ending, reply) in endings.iter().zip(scene.redis.pipeline(endings.iter().map(command))) {
+        if ["", SLOWLY].contains(ending) {
+            id += 1;
+            assert_eq!(reply, Reply::Integer(id));
+        } else {
+            assert!(reply.is_error("ERR"), "{ending}: {reply:?}");
+        }
+    }
+    assert_eq!(scene.redis.call(&["DBSIZE"]), Reply::Integer(id + 1));
+}
+
+#[test]
+fn a_first_line_gives_a_script_its_flags() {
+    let mut scene = Scene::start();
+    for lane in ["", SLOWLY] {
+        let write = |line: &str| format!("{line}\n{lane} return redis.call('APPEND', KEYS[1], '')");
+        for line in ["#!lua", "#!lua flags=", "#!lua  flags=allow-oom,no-cluster flags=allow-stale\r"] {
+            assert_eq!(scene.eval(&write(line), &["k"]), Reply::Integer(0));
+        }
+        for (line, complaint) in [
+            ("#!lua flags=allow-cross-slot-keys,no-writes", "read-only scripts. script: "),
+            ("#!lua flags=no-writes", "user_script:2"),
+            ("#!python", "Unexpected engine in script shebang: #!python"),
+            ("#!lua name=x", "Unknown lua shebang option: name=x"),
+            ("#!lua flags=fast", "Unexpected flag in script shebang: fast"),
+        ] {
+            scene.assert_fails(&write(line), &["k"], complaint);
+        }
+    }
+    for (command, complaint) in [
+        (["EVAL_RO", "#!lua\nreturn 1", "0"], "with write flag"),
+        (["SCRIPT", "LOAD", "#!lua"], "Invalid script shebang"),
+    ] {
+        assert!(matches!(scene.redis.call(&command), Reply::Error(text) if text.contains(complaint)));
+    }
+    assert_eq!(scene.redis.call(&["EVAL_RO", "#!lua flags=no-writes\nreturn 1", "0"]), Reply::Integer(1));
 }
 
 #[test]
 fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
     let mut scene = Scene::start();
     for (attempt, complaint) in [
-        ("redis.pcall('GET', 'other')", "given in KEYS"),
-        ("redis.pcall('LPUSH', KEYS[1], 1)", "lists are not a goal"),
+        ("redis.pcall('GET', ('k'):rep(2000))", "longer than 1 KiB"),
+        ("redis.pcall('FCALL', 'f', 0)", "functions"),
         ("redis.pcall('DBSIZE')", "not allowed from script"),
         ("redis.pcall('MEMORY', 'DOCTOR')", "unknown subcommand"),
         ("redis.pcall('SETRANGE', KEYS[1], 2e6, 'x')", "maximum allowed size"),
-        ("redis.pcall('HSET', KEYS[1], ('f'):rep(6e5), ('v'):rep(6e5))", "at most 1 MiB"),
+        ("redis.pcall('HSET', KEYS[1], ('f'):rep(6e5), ('v'):rep(6e5))", "16 KiB"),
         ("redis.pcall('SET', KEYS[1], 1, 'EXAT', 1e12)", "6429"),
         ("pcall(function() return struct.pack('b', 1) end)", "'struct'"),
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
@@ -162,17 +281,39 @@ fn an_error_of_a_library_is_stored_in_the_words_of_redis() {
 }
 
 #[test]
+fn a_transaction_finds_the_scripts_that_it_has_loaded_in_either_lane() {
+    let mut scene = Scene::start();
+    let (source, digest) = ("return 1", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db");
+    let (load, eval, flush) =
+        (["SCRIPT", "LOAD", source], ["EVAL", source, "0"], ["SCRIPT", "FLUSH", "SYNC"]);
+    for lane in [SLOWLY, ""] {
+        for loads in [&[load][..], &[eval], &[flush, load], &[flush, eval]] {
+            scene.redis.call(&flush);
+            scene.redis.call(&["MULTI"]);
+            let uses = [["EVALSHA", digest, "0"], ["EVALSHA_RO", digest, "0"]];
+            for command in [&[["EVAL", lane, "0"]], loads, &uses].concat() {
+                scene.redis.call(&command);
+            }
+            let Reply::Array(replies) = scene.redis.call(&["EXEC"]) else { panic!("EXEC has failed") };
+            assert!(replies.ends_with(&[1, 1].map(Reply::Integer)), "{lane:?}, {loads:?}: {replies:?}");
+            assert_eq!(scene.redis.call(&uses[0]), Reply::Integer(1), "after {lane:?}, {loads:?}");
+        }
+    }
+}
+
+#[test]
 fn a_transaction_is_not_applied_in_part_where_redis_would_apply_all() {
     let mut scene = Scene::start();
     let half = "v".repeat(600_000);
-    let credits: [(&[&str], &str); 8] = [
+    let credits: [(&[&str], &str); 9] = [
         // Another gateway may have been given this script.
         (&["EVALSHA", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "1", "to"], "NOSCRIPT"),
         (&["SELECT", "1"], "EXECABORT"),
-        (&["EVAL", "redis.call('INCRBY', 'to', 10)", "0"], "given in KEYS"),
+        (&["EVAL", "redis.call('INCRBY', ('to'):rep(600), 10)", "0"], "longer than 1 KiB"),
         (&["EVAL", "redis.call('SET', KEYS[1], struct.pack('b', 10))", "1", "to"], "'struct'"),
         (&["SETRANGE", "to", "2000000", "10"], "maximum allowed size"),
-        (&["HSET", "to", &half, &half], "at most 1 MiB"),
+        (&["HSET", "to", &half, &half], "16 KiB"),
+        (&["HSET", "to", "one", &half, "other", &half], "1 MiB of a collection"),
         (&["SET", "to", "10", "EXAT", "1000000000000"], "6429"),
         (&["INCRBYFLOAT", "to", "0xa"], "must be decimal"),
     ];
@@ -307,6 +448,27 @@ fn a_slow_script_works_alone_in_a_pipeline_and_in_a_transaction() {
 }
 
 #[test]
+fn a_long_script_leaves_the_slow_lane_and_answers_as_it_did_there() {
+    let mut scene = Scene::start();
+    let unused =
+        String::from_iter((0..1000).map(|it| format!("if ARGV[1] == '{it}' then return {it} end\n")));
+    for ending in ["return redis.call('STRLEN', KEYS[1])", "local none\n return none.field", "leak = 1"] {
+        let script = format!("{unused}{ending}");
+        let first = scene.eval(&script, &["k"]);
+        assert!(first == Reply::Integer(0) || format!("{first:?}").contains("user_script:100"), "{first:?}");
+        testkit::eventually("the script runs on its thread", || {
+            let before = scene.slow_scripts();
+            assert_eq!(scene.eval(&script, &["k"]), first);
+            scene.slow_scripts() == before
+        });
+    }
+    for _ in 0..3 {
+        scene.assert_fails(&format!("{unused} return return"), &[], "Error compiling script");
+        scene.assert_fails(&format!("\x1bLua{unused}"), &[], "Error compiling script");
+    }
+}
+
+#[test]
 fn ordinary_patterns_stay_out_of_the_slow_lane() {
     let mut scene = Scene::start();
     let ordinary = [
@@ -387,34 +549,6 @@ fn a_slow_script_is_not_starved_by_the_writers_of_its_key() {
     });
     assert!(added.iter().all(|reply| matches!(reply, Reply::Integer(_))), "{added:?}");
     assert_eq!(scene.redis.call(&["INCRBY", "counter", "0"]), Reply::Integer(3_000_000 + ticks));
-}
-
-/// Lost races run a script again, in both lanes.
-#[test]
-fn racing_scripts_through_two_gateways_each_count_once() {
-    let pool = Pool::start(&["--gateways", "2"]);
-    let transfer = "local from = tonumber(redis.call('GET', KEYS[1]))
-        assert(from + (redis.call('HGET', KEYS[2], 'balance') or 0) == 1000)
-        redis.call('SET', KEYS[1], from - 1)
-        return redis.call('HINCRBY', KEYS[2], 'balance', 1)";
-    assert!(pool.redis().call(&["SET", "{bank}a", "1000"]).is_ok());
-    let transfers = |gateway: &str, lane: &str, count: usize| {
-        let mut redis = Redis::connect(&pool.node(gateway).addr);
-        let script = format!("{lane}{transfer}");
-        let replies = std::iter::repeat_with(|| redis.call(&["EVAL", &script, "2", "{bank}a", "{bank}b"]));
-        // A slow script may be overtaken too often. It says so, and has then changed nothing.
-        let done = replies.filter(|reply| lane.is_empty() || !reply.is_error("UNAVAILABLE"));
-        Vec::from_iter(done.take(count))
-    };
-    let racers =
-        [("gateway0", "", 300), ("gateway1", "", 300), ("gateway0", SLOWLY, 20), ("gateway1", SLOWLY, 20)];
-    let replies = thread::scope(|scope| {
-        let threads =
-            racers.map(|(gateway, lane, count)| scope.spawn(move || transfers(gateway, lane, count)));
-        threads.map(|thread| thread.join().unwrap()).concat()
-    });
-    assert!((1..=640).all(|balance| replies.contains(&Reply::Integer(balance))), "{replies:?}");
-    assert_eq!(pool.redis().call(&["GET", "{bank}a"]), Reply::text("360"));
 }
 
 /// The texts are those of Redis 7.0, whose handler of errors 7.2 has kept. Valkey words them otherwise.

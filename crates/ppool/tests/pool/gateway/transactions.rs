@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use testkit::{Pool, Wire, eventually};
+use testkit::{Pool, Redis, Reply, Wire, eventually};
 
-use super::spawn_gateway;
+use super::{spawn_gateway, start_patient};
 
 fn connect(pool: &Pool) -> Wire {
     Wire::connect(&pool.node("gateway0").addr)
@@ -22,7 +22,7 @@ fn await_tidy(pool: &Pool) {
 
 #[test]
 fn any_keys_change_together() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     connect(&pool).expect(
         "MULTI => +OK
          SET a 1 PXAT 99999999999000 => +QUEUED
@@ -49,7 +49,7 @@ fn any_keys_change_together() {
 
 #[test]
 fn a_watch_on_one_tag_guards_a_write_to_another() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let (mut wire, mut other) = (connect(&pool), connect(&pool));
     for interference in
         ["SET seat theirs => +OK", "DEL seat => :1", "MSET seat 1 x 1 => +OK \n DEL seat x => :2"]
@@ -62,7 +62,7 @@ fn a_watch_on_one_tag_guards_a_write_to_another() {
 
 #[test]
 fn what_is_too_large_is_refused_and_changes_nothing() {
-    let pool = Pool::start(&["--box-size", "256M"]);
+    let pool = start_patient(&["--box-size", "256M"]);
     let mut wire = connect(&pool);
     wire.expect(&format!("MSET{} => -ERR an update names from 1 to 4096 keys...", names(4097, " v")));
     for number in 0..255 {
@@ -143,7 +143,7 @@ fn rivals_all_get_through_and_no_snapshot_is_torn() {
 
 #[test]
 fn in_a_cluster_a_transaction_is_served_where_it_begins() {
-    let pool = Pool::start(&["--gateways", "2", "--cluster"]);
+    let pool = start_patient(&["--gateways", "2", "--cluster"]);
     let mut wire = connect(&pool);
     let mut foreign = None;
     eventually("a key has another home", || {
@@ -167,7 +167,7 @@ fn in_a_cluster_a_transaction_is_served_where_it_begins() {
 /// As redis-py's `pipeline()` sends them. The hash never holds more than 25 KB.
 #[test]
 fn a_transaction_changes_a_thousand_fields_of_a_hash_one_by_one() {
-    let pool = Pool::start(&[]);
+    let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     let rounds = [
         ("HSET seats # 1", ":1", 1000),
@@ -181,4 +181,38 @@ fn a_transaction_changes_a_thousand_fields_of_a_hash_one_by_one() {
         let (queued, replies) = (String::from_iter((0..1000).map(queue)), format!(" {reply}").repeat(1000));
         wire.expect(&format!("MULTI => +OK\n{queued}EXEC => *1000{replies}\nHLEN seats => :{fields}"));
     }
+}
+
+/// Scripts and `MULTI` share the stock, and every fifth script raises an error after its writes.
+#[test]
+fn purchases_of_one_stock_through_several_threads_each_count_once() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let address = spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--threads", "3"]);
+    let script = "local ticket = redis.call('INCR', KEYS[2]) redis.call('SET', KEYS[1], 1)
+        assert(ARGV[1] ~= '0', 'no credit') return ticket";
+    let buy = |client: usize| {
+        let mut redis = Redis::connect(&address);
+        let buy_one = |nth: usize| {
+            let order = format!("key{}", client * 10 + nth);
+            if client.is_multiple_of(2) {
+                return redis.call(&["EVAL", script, "2", &order, "sold", &(nth % 5).to_string()]);
+            }
+            redis.call(&["MULTI"]);
+            redis.call(&["SET", &order, "1"]);
+            redis.call(&["INCR", "sold"]);
+            match redis.call(&["EXEC"]) {
+                Reply::Array(mut replies) => replies.remove(1),
+                other => other,
+            }
+        };
+        Vec::from_iter(
+            (0..10).map(buy_one).filter(|it| !matches!(it, Reply::Error(text) if text.contains("no credit"))),
+        )
+    };
+    let tickets = thread::scope(|scope| {
+        let clients = Vec::from_iter((0..32).map(|client| scope.spawn(move || buy(client))));
+        Vec::from_iter(clients.into_iter().flat_map(|client| client.join().unwrap()))
+    });
+    assert!(tickets.len() == 288 && (1..=288).all(|it| tickets.contains(&Reply::Integer(it))), "{tickets:?}");
+    assert_eq!(Wire::connect(&address).call(&format!("EXISTS{}", names(320, ""))), ":288");
 }

@@ -73,10 +73,10 @@ fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
     let (_pool, mut wire) = start(&[]);
     let name = "n".repeat(2000);
     for (credit, complaint) in [
-        (format!("EVAL #!lua\n{ADD} 1 to"), "no #! line"),
-        (format!("EVAL #!lua\n{} 1 to", long(ADD)), "no #! line"),
-        (format!("SCRIPT LOAD #!lua\n{ADD}"), "no #! line"),
-        (format!("SCRIPT LOAD #!lua\n{}", long(ADD)), "no #! line"),
+        ("EVAL redis.call('RPUSH',KEYS[1],1)error('receipt') 1 to".into(), "receipt"),
+        ("EVAL redis.call('PUBLISH','news',1)error('receipt') 0".into(), "receipt"),
+        ("EVAL redis.call('INCR','to')error('receipt') 0".into(), "receipt"),
+        ("CLIENT TRACKING ON".into(), "EXECABORT"),
         ("EVAL redis.call('INCR',KEYS[1])error('receipt') 1 to".into(), "receipt"),
         ("EVAL redis.call('INCR',KEYS[1])redis.call('HLEN',KEYS[1]) 1 to".into(), "WRONGTYPE"),
         ("EVAL redis.call('EXPIRE',KEYS[1],900)error('receipt') 1 from".into(), "receipt"),
@@ -105,7 +105,7 @@ fn a_transaction_that_only_redis_would_have_run_leaves_its_scripts_known() {
     let (_pool, mut wire) = start(&[]);
     let again = format!("EVALSHA {} 1 a", digest(&mut wire, ADD));
     let unknown = format!("EVALSHA {} 0", "0".repeat(40));
-    for failure in ["EVAL redis.call('INCR',KEYS[1])error() 1 a", &unknown, "SCRIPT LOAD #!lua\n"] {
+    for failure in ["EVAL redis.call('INCR',KEYS[1])error() 1 a", &unknown, "SCRIPT LOAD --[[[[]]"] {
         wire.pipeline(&["SCRIPT FLUSH", "DEL a"]);
         let reply = exec(&mut wire, &[failure, &format!("EVAL {ADD} 1 a")]);
         assert!(reply.starts_with('-'), "{failure} gave {reply}");
@@ -120,8 +120,8 @@ fn a_transaction_that_only_redis_would_have_queued_leaves_its_scripts_known() {
     let first = format!("EVAL {ADD} 1 a");
     let watch_too_many = format!("WATCH{}", String::from_iter((0..257).map(|key| format!(" {key}"))));
     for (before, commands) in [
-        ("PING", &[&first, "PUBLISH news 1"][..]),
-        ("PING", &["PUBLISH news 1", &first]),
+        ("PING", &[&first, "BGSAVE"][..]),
+        ("PING", &["BGSAVE", &first]),
         ("PING", &[&["PING"; 4096][..], &[&first]].concat()),
         (&watch_too_many, &[&first]),
     ] {
@@ -234,7 +234,7 @@ fn compare_with_valkey(wires: &mut [Wire; 2], seed: u64, lane: fn(&str) -> Strin
         (lane("return("), false),
         (lane("redis.call('SET',KEYS[1],8)error('late')"), true),
         (lane("redis.call('SET',KEYS[1],#struct.pack('b',1))"), true),
-        (format!("#!lua\n{}", lane(ADD)), true),
+        (format!("#!lua\n{}", lane(ADD)), false),
     ];
     let digests = sources.each_ref().map(|(source, _)| digest(&mut wires[1], source));
     let scripts = sources.iter().zip(&digests);

@@ -2,14 +2,17 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import limits
-import redis
 
 storage = limits.storage.storage_from_string(f"redis://127.0.0.1:{sys.argv[1]}")
 assert storage.check()
 # No window ends during the test.
 limit = limits.parse("50/year")
 
-for strategy in [limits.strategies.FixedWindowRateLimiter, limits.strategies.SlidingWindowCounterRateLimiter]:
+for strategy in [
+    limits.strategies.FixedWindowRateLimiter,
+    limits.strategies.SlidingWindowCounterRateLimiter,
+    limits.strategies.MovingWindowRateLimiter,
+]:
     limiter, user = strategy(storage), strategy.__name__
     with ThreadPoolExecutor(8) as threads:
         assert sum(threads.map(lambda _: limiter.hit(limit, user), range(200))) == 50
@@ -17,10 +20,4 @@ for strategy in [limits.strategies.FixedWindowRateLimiter, limits.strategies.Sli
     limiter.clear(limit, user)
     assert limiter.test(limit, user)
 
-# The moving window keeps a list.
-try:
-    limits.strategies.MovingWindowRateLimiter(storage).hit(limit, "ann")
-    sys.exit("a list was made")
-except redis.ResponseError as error:
-    assert "lists are not a goal" in str(error), error
 print("done")

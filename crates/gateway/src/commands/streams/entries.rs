@@ -1,0 +1,169 @@
+//! Commands on a stream's entries.
+
+use bytes::Bytes;
+use types::stream::{History, Id, Keep, NewId, Stream};
+use types::{Order, Result as Typed};
+
+use super::{NO_KEY, change, floored, history, ids, list, or_all, read};
+use crate::commands::collections::number;
+use crate::draft::Draft;
+use crate::reply::{Answer, Reply, integer};
+use crate::words::option_name;
+
+fn not_negative(word: &[u8], error: &'static str) -> Result<u64, Reply> {
+    integer(word)?.try_into().map_err(|_| Reply::fixed_error(error))
+}
+
+/// The options of XTRIM, and those of XADD.
+#[derive(Default)]
+struct Options {
+    keep: Option<Keep>,
+    is_rough: bool,
+    limit: Option<u64>,
+    needs_stream: bool,
+}
+
+impl Options {
+    const USUAL_LIMIT: u64 = 10_000;
+
+    /// Takes them from the front of `words`.
+    fn take(words: &mut &[Bytes], is_add: bool) -> Result<Options, Reply> {
+        let mut options = Options::default();
+        while let [name, rest @ ..] = *words {
+            *words = match (&option_name(name)[..], rest) {
+                (b"maxlen" | b"minid", [_, ..]) if options.keep.is_some() => {
+                    return Err(Reply::fixed_error(
+                        "ERR syntax error, MAXLEN and MINID options at the same time are not compatible",
+                    ));
+                }
+                (name @ (b"maxlen" | b"minid"), [sign, later @ ..]) => {
+                    let has_sign = !later.is_empty() && matches!(&sign[..], b"~" | b"=");
+                    let rest = if has_sign { later } else { rest };
+                    options.is_rough = has_sign && sign == "~";
+                    options.keep = Some(match name {
+                        b"maxlen" => {
+                            Keep::Last(not_negative(&rest[0], "ERR The MAXLEN argument must be >= 0.")?)
+                        }
+                        _ => Keep::From(ids::exact(&rest[0])?),
+                    });
+                    &rest[1..]
+                }
+                (b"limit", [limit, rest @ ..]) => {
+                    options.limit = Some(not_negative(limit, "ERR The LIMIT argument must be >= 0.")?);
+                    rest
+                }
+                (b"nomkstream", _) if is_add => {
+                    options.needs_stream = true;
+                    rest
+                }
+                _ => break,
+            };
+        }
+        Ok(options)
+    }
+
+    fn check(&self, is_add: bool) -> Result<(), Reply> {
+        Err(Reply::fixed_error(match (self.keep, self.limit) {
+            (None, Some(1..)) => {
+                "ERR syntax error, LIMIT cannot be used without specifying a trimming strategy"
+            }
+            (None, _) if !is_add => "ERR syntax error, XTRIM must be called with a trimming strategy",
+            (_, Some(_)) if !self.is_rough => {
+                "ERR syntax error, LIMIT cannot be used without the special ~ option"
+            }
+            _ => return Ok(()),
+        }))
+    }
+
+    fn trim(&self, stream: &mut Stream) -> Typed<u64> {
+        match self.keep {
+            None => Ok(0),
+            Some(keep) if self.is_rough => {
+                stream.trim_roughly(keep, self.limit.map_or(Self::USUAL_LIMIT, or_all))
+            }
+            Some(keep) => stream.trim(keep),
+        }
+    }
+}
+
+pub fn add(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let mut rest = &words[2..];
+    let options = Options::take(&mut rest, true)?;
+    let id = rest.split_off_first().map_or(Ok(NewId::Auto), |word| ids::new(word))?;
+    options.check(true)?;
+    let (fields @ [_, ..], []) = rest.as_chunks() else { return Err(Reply::wrong_arity("xadd")) };
+    if id == NewId::Exactly(Id::MIN) {
+        return Err(Reply::fixed_error("ERR The ID specified in XADD must be greater than 0-0"));
+    } else if options.needs_stream && !draft.contains(&words[1]) {
+        return Ok(Reply::Nil);
+    }
+    change(draft, &words[1], |stream| {
+        let id = stream.add(id, fields)?;
+        options.trim(stream).map(|_| ids::reply(id))
+    })
+}
+
+pub fn trim(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let mut rest = &words[2..];
+    let options = Options::take(&mut rest, false)?;
+    if rest.is_empty() { options.check(false) } else { Err(Reply::SYNTAX) }?;
+    change(draft, &words[1], |stream| options.trim(stream)).map(number)
+}
+
+pub fn remove(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    if history(draft, &words[1])?.is_none() {
+        return Ok(number(0));
+    }
+    let ids = ids::each(&words[2..])?;
+    change(draft, &words[1], |stream| stream.remove(&ids)).map(number)
+}
+
+pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    read(draft, &words[1], |stream| Ok(number(stream.len())))
+}
+
+pub fn range(draft: &mut Draft, words: &[Bytes], order: Order) -> Answer {
+    let (start, end) = if order == Order::Ascending { (2, 3) } else { (3, 2) };
+    let (ids, mut count) = (ids::start(&words[start])?..=ids::end(&words[end])?, u64::MAX);
+    for option in words[4..].chunks(2) {
+        match option {
+            [name, operand] if &option_name(name)[..] == b"count" => count = floored(operand)?,
+            _ => return Err(Reply::SYNTAX),
+        }
+    }
+    let nothing =
+        if count == 0 && draft.contains(&words[1]) { Reply::NilArray } else { Reply::Array(Vec::new()) };
+    Ok(list(draft, &words[1], ids, order, count)?.unwrap_or(nothing))
+}
+
+/// XSETID.
+pub fn set_history(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let (last_id, mut entries_added, mut max_deleted_id) = (ids::exact(&words[2])?, None, Id::MIN);
+    for option in words[3..].chunks(2) {
+        let [name, operand] = option else { return Err(Reply::SYNTAX) };
+        match &option_name(name)[..] {
+            b"entriesadded" => {
+                entries_added = Some(not_negative(operand, "ERR entries_added must be positive")?)
+            }
+            b"maxdeletedid" => max_deleted_id = ids::exact(operand)?,
+            _ => return Err(Reply::SYNTAX),
+        }
+        if last_id < max_deleted_id {
+            return Err(Reply::fixed_error(
+                "ERR The ID specified in XSETID is smaller than the provided max_deleted_entry_id",
+            ));
+        }
+    }
+    let old = history(draft, &words[1])?.ok_or(NO_KEY)?;
+    if last_id < old.max_deleted_id {
+        return Err(Reply::fixed_error(
+            "ERR The ID specified in XSETID is smaller than current max_deleted_entry_id",
+        ));
+    }
+    let history = History {
+        last_id,
+        max_deleted_id: if max_deleted_id == Id::MIN { old.max_deleted_id } else { max_deleted_id },
+        entries_added: entries_added.unwrap_or(old.entries_added),
+    };
+    change(draft, &words[1], |stream| stream.set_history(history)).map(|()| Reply::OK)
+}
