@@ -1,6 +1,7 @@
 //! An export: the pool as it was at one instant. [`protocol::cut`] has the rules, and why they are enough.
 //!
-//! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, and reads each bucket once.
+//! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, so any number of servers can share
+//! the buckets. Each is read once.
 
 mod collections;
 mod notices;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use fabric::Time;
 use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
-use layout::{Bucket, CutId, Entry, Role, TransactionId, ValueKind, at_cut};
+use layout::{Bucket, CutId, Entry, MapVersion, Role, TransactionId, ValueKind, at_cut};
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::register::Asker;
 use replica::{Retry, Step};
@@ -22,7 +23,7 @@ use replica::{Retry, Step};
 use self::notices::Notices;
 use crate::error::Error;
 use crate::guard::Listing;
-use crate::scan;
+use crate::scan::{self, Position};
 use crate::shared::Shared;
 use crate::types::Item;
 use crate::update::Noted;
@@ -65,15 +66,35 @@ pub enum ExportError {
     Stopped,
 }
 
-/// Hands every key to `take` once, until that returns false or `stop` ends. A collection comes as its
-/// [pieces](crate::collections::pieces), one after another. `timeout` is for each read.
+/// Hands every key to `take` once, until that returns false. `timeout` is for each read.
 pub async fn run(
     shared: &Rc<Shared>,
     depth: usize,
     timeout: Duration,
     mut take: impl FnMut(Bytes, Item) -> bool,
-    stop: impl Future<Output = ()>,
 ) -> Result<(), ExportError> {
+    let read_all = async |cut| {
+        for partition in 0..shared.node.geometry.partitions {
+            let mut next = Some(Position::start_of(partition));
+            while let Some(at) = next {
+                next = Reader { shared, timeout, cut }
+                    .page(at, depth, async |key, item| take(key, item))
+                    .await?;
+            }
+        }
+        Ok(shared.node.map().version)
+    };
+    at_one_instant(shared, timeout, read_all, std::future::pending()).await
+}
+
+/// Makes a cut, and keeps it alive while `read` runs, which it does at most once. That returns the newest map that any of
+/// its servers has. What they have read counts only if this succeeds. It fails once `stop` ends.
+pub async fn at_one_instant<E: From<ExportError>>(
+    shared: &Rc<Shared>,
+    timeout: Duration,
+    mut read: impl AsyncFnMut(CutId) -> Result<MapVersion, E>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), E> {
     let mut stop = pin!(stop.map(|()| ExportError::Stopped));
     let (mut cuts, mut shunned) = (0, protocol::BoxSet::EMPTY);
     loop {
@@ -83,8 +104,10 @@ pub async fn run(
         let export = async {
             notices.make_cut().await?;
             is_made = true;
-            Reader { shared, timeout, cut: notices.cut }.read_all(depth.max(1), &mut take).await?;
-            notices.confirm().await
+            match read(notices.cut).await {
+                Ok(newest) => notices.confirm_by(newest).await.map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
         };
         let failure = async { select(pin!(notices.keep_alive()), &mut stop).await.factor_first().0 };
         let outcome = match select(pin!(export), pin!(failure)).await {
@@ -92,8 +115,8 @@ pub async fn run(
             Either::Right((error, _)) => Err(error),
         };
         notices.withdraw().await;
-        if outcome != Err(ExportError::LostTrack) || is_made || cuts == CUTS_MAX {
-            return outcome;
+        if !matches!(outcome, Err(ExportError::LostTrack)) || is_made || cuts == CUTS_MAX {
+            return outcome?;
         }
         shunned = notices.laggards();
         // The next closing must not hold the same calls again.
@@ -102,37 +125,37 @@ pub async fn run(
 }
 
 #[derive(Clone, Copy)]
-struct Reader<'a> {
-    shared: &'a Rc<Shared>,
-    timeout: Duration,
-    cut: CutId,
+pub struct Reader<'a> {
+    pub shared: &'a Rc<Shared>,
+    /// For each read.
+    pub timeout: Duration,
+    pub cut: CutId,
 }
 
 impl Reader<'_> {
-    async fn read_all(
+    /// Hands `take` the keys of up to `depth` buckets, and fails if that returns false. A collection comes as its
+    /// [pieces](crate::collections::pieces), one after another. Returns where the partition goes on.
+    pub async fn page(
         self,
+        at: Position,
         depth: usize,
-        mut take: impl FnMut(Bytes, Item) -> bool,
-    ) -> Result<(), ExportError> {
-        let mut cursor = None;
-        while cursor != Some(0) {
-            let page = async |deadline| {
-                let read = async |bucket| self.bucket(bucket, deadline, |entry| !entry.is_hidden()).await;
-                scan::page_of(self.shared, Asker::Export, cursor.unwrap_or(0), depth, deadline, read).await
+        mut take: impl AsyncFnMut(Bytes, Item) -> bool,
+    ) -> Result<Option<Position>, ExportError> {
+        let page = async |deadline| {
+            let read = async |bucket| self.bucket(bucket, deadline, |entry| !entry.is_hidden()).await;
+            scan::page_of(self.shared, Asker::Export, at.to_cursor(), depth, deadline, read).await
+        };
+        let (next, items) = self.patiently(page).await?;
+        for (key, item) in items {
+            let goes_on = match item.kind {
+                ValueKind::COLLECTION => Box::pin(self.collection(key, item, &mut take)).await?,
+                _ => take(key, item).await,
             };
-            let (next, items) = self.patiently(page).await?;
-            for (key, item) in items {
-                let goes_on = match item.kind {
-                    ValueKind::COLLECTION => Box::pin(self.collection(key, item, &mut take)).await?,
-                    _ => take(key, item),
-                };
-                if !goes_on {
-                    return Err(ExportError::Stopped);
-                }
+            if !goes_on {
+                return Err(ExportError::Stopped);
             }
-            cursor = Some(next);
         }
-        Ok(())
+        Ok(Some(Position::of_cursor(next)).filter(|next| next.bucket.index != 0))
     }
 
     /// Some of the keys that a bucket had at the cut, with the changes of each transaction that had committed by then.

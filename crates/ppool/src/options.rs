@@ -50,6 +50,11 @@ impl PoolPath {
     }
 }
 
+/// For one of several threads, whose errors the first explains.
+pub fn on_own_server<T>(pool: &PoolFile, work: impl AsyncFnOnce(Server) -> Result<T>) -> Result<T> {
+    tcp::block_on(async { as_server(tcp::host(pool)?, &pool.addresses(), work).await })
+}
+
 /// Gives the leases back afterwards, so that the next sweep need not wait for them.
 pub async fn as_server<T>(
     host: Rc<dyn Host>,

@@ -4,37 +4,30 @@
 //! is refused before anything is written.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Server, ValueKind};
-use fabric::{PoolFile, tcp};
+use fabric::PoolFile;
 use former::{Header, Key, Region, Trust};
-use futures::{StreamExt, TryStreamExt, stream};
 use layout::PoolId;
 use replica::ClockConfig;
-use tokio::sync::{mpsc, oneshot};
 
+use crate::backup::calls::{Batch, CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX, Gathering, call_for_each};
 use crate::backup::{self, Entry, Manner};
-use crate::options::{as_server, patiently, progress};
+use crate::job::{Job, Threads, aside};
+use crate::options::{on_own_server, patiently};
 use crate::upgrade_mark::OVERTAKEN;
 
-const CALL_TIME_MAX: Duration = Duration::from_secs(10);
-/// For each thread. With the keys that wait for it, that is 80 MiB of the largest values.
-const CALLS_IN_FLIGHT: usize = 64;
-const KEYS_WAITING_MAX: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// Where there is no terminal to draw a bar on.
-const LOG_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Default)]
 pub struct Options {
-    /// Threads that copy [default: half of the cores, and at most 8]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
-    threads: Option<u16>,
+    #[command(flatten)]
+    threads: Threads,
     /// Where only two replicas are left, believe a disk that may be old. If it is, the writes that it lacks are lost
     #[arg(long)]
     accept_loss: bool,
@@ -72,9 +65,7 @@ impl Target<'_> {
                 () = superseded => bail!(OVERTAKEN),
             }
         };
-        tcp::block_on(async {
-            as_server(tcp::host(self.file)?, &self.file.addresses(), while_it_lasts).await
-        })
+        on_own_server(self.file, while_it_lasts)
     }
 }
 
@@ -99,22 +90,19 @@ impl Transfer {
         let trust = if options.accept_loss { Trust::DoubtedDisks } else { Trust::Refuse };
         let old = former::Pool::open(regions, trust)?;
         old.boxes_out().iter().for_each(|flaw| tracing::warn!("{flaw}; its keys are read from the others"));
-        let half_of_cores = thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8));
-        let mut transfer =
-            Transfer { old, keys: 0, threads: options.threads.map_or(half_of_cores, usize::from) };
-        transfer.keys = transfer.pass("reading", None, |pass| {
-            pass.read(|_| {
-                pass.keys_done.fetch_add(1, Relaxed);
+        let threads = options.threads.fitting(old.buckets() / 2, pool.boxes.len());
+        let keys = pass("reading", None, threads, |job| {
+            read(&old, job, |entries| {
+                job.count(entries.len() as u64);
                 true
             })
         })?;
-        Ok(transfer)
+        Ok(Transfer { old, keys, threads })
     }
 
     /// Returns how many keys were past their deadlines. It does not look for keys that only the new pool has.
     pub fn copy_and_compare(&self, pool: Target) -> Result<u64> {
-        let copy_all = |pass: &Pass| pass.serve(pool, &copy);
-        self.keeping_room(pool, || self.pass("copying", Some(self.keys), copy_all))?;
+        self.keeping_room(pool, || self.call_for_all("copying", pool, &copy))?;
 
         let expired = AtomicU64::new(0);
         let tolerance_ms = ClockConfig::default().tolerance.as_millis() as u64;
@@ -133,7 +121,7 @@ impl Transfer {
             }
             Ok(())
         };
-        let compared = self.pass("comparing", Some(self.keys), |pass| pass.serve(pool, &compare))?;
+        let compared = self.call_for_all("comparing", pool, &compare)?;
         ensure!(
             compared == self.keys,
             "the old regions have changed while they were read; check their disks"
@@ -152,11 +140,7 @@ impl Transfer {
             let keep = async |server: Server| {
                 // A partition fills before the next is begun, so the mender would see the need late.
                 backup::await_level(&server, level_for(&server, self.old.buckets().min(self.keys))).await;
-                let copy = async {
-                    let (sender, copied) = oneshot::channel();
-                    scope.spawn(move || drop(sender.send(copy())));
-                    copied.await?
-                };
+                let copy = async { aside(scope, copy).await };
                 let copied = backup::keeping_room(&server, self.old_level(&server), copy).await?;
                 backup::lift_limit(&server).await;
                 Ok(copied)
@@ -165,28 +149,30 @@ impl Transfer {
         })
     }
 
-    /// Runs `work` on each thread, shows its progress, and returns how many keys it has dealt with.
-    fn pass(&self, name: &str, keys: Option<u64>, work: impl Fn(&Pass) -> Result<()> + Sync) -> Result<u64> {
-        let pass =
-            Pass { old: &self.old, next_partition: 0.into(), keys_done: 0.into(), has_failed: false.into() };
-        let (bar, mut logged_at) = (progress(keys, "keys"), Instant::now());
-        let of_all = keys.map(|keys| format!(" of {keys}")).unwrap_or_default();
-        tracing::info!("{name} the keys");
-        thread::scope(|scope| {
-            let work = || work(&pass).inspect_err(|_| pass.has_failed.store(true, Relaxed));
-            let workers = Vec::from_iter((0..self.threads).map(|_| scope.spawn(work)));
-            while !workers.iter().all(|worker| worker.is_finished()) {
-                thread::sleep(LOOK_EVERY);
-                bar.set_position(pass.keys_done.load(Relaxed));
-                if bar.is_hidden() && logged_at.elapsed() > LOG_EVERY {
-                    tracing::info!("{name}: {}{of_all} keys", bar.position());
-                    logged_at = Instant::now();
-                }
-            }
-            bar.finish_and_clear();
-            workers.into_iter().try_for_each(|worker| worker.join().expect("a panic aborts"))
-        })?;
-        Ok(pass.keys_done.into_inner())
+    /// Makes a `call` for each key, and returns their number. Other threads read them, so that a slow disk holds up no
+    /// call that has begun.
+    fn call_for_all(
+        &self,
+        name: &'static str,
+        pool: Target,
+        call: &(impl AsyncFn(&Server, &Entry) -> Result<()> + Sync),
+    ) -> Result<u64> {
+        pass(name, Some(self.keys), self.threads, |job| {
+            let (sender, batches) = async_channel::bounded(2);
+            let call_for_batches = async move |server: Server| {
+                let server = server.with_timeout(CALL_TIME_MAX);
+                let call = async |entry: &Entry| {
+                    call(&server, entry).await.with_context(|| format!("at \"{}\"", entry.key.escape_ascii()))
+                };
+                call_for_each(batches, CALLS_IN_FLIGHT_MAX, job, call).await
+            };
+            thread::scope(|scope| {
+                let send = move |entries| sender.send_blocking(Batch::new(entries)).is_ok();
+                let reader = scope.spawn(|| read(&self.old, job, send));
+                pool.serve(call_for_batches)?;
+                reader.join().expect("a panic aborts")
+            })
+        })
     }
 
     /// The last words of an upgrade.
@@ -212,52 +198,29 @@ fn level_for(server: &Server, buckets: u64) -> u8 {
     (buckets / first).checked_ilog2().unwrap_or(0) as u8
 }
 
-/// What the threads of one pass share.
-struct Pass<'a> {
-    old: &'a former::Pool,
-    next_partition: AtomicU32,
-    keys_done: AtomicU64,
-    has_failed: AtomicBool,
+/// Runs `work` on each thread, and returns how many keys it has dealt with.
+fn pass(
+    name: &'static str,
+    keys: Option<u64>,
+    threads: usize,
+    work: impl Fn(&Job) -> Result<()> + Sync,
+) -> Result<u64> {
+    tracing::info!("{name} the keys");
+    let job = Job::new(name, keys);
+    job.run(threads, None, |_| work(&job))?;
+    Ok(job.keys_done())
 }
 
-impl Pass<'_> {
-    /// Hands `take` the keys of the partitions that no other thread has begun.
-    fn read(&self, mut take: impl FnMut(Key) -> bool) -> Result<()> {
-        let mut goes_on = true;
-        while goes_on {
-            let partition = self.next_partition.fetch_add(1, Relaxed);
-            goes_on = partition < self.old.partitions() && !self.has_failed.load(Relaxed);
-            if goes_on {
-                self.old.walk(partition, |key| {
-                    goes_on = take(key) && !self.has_failed.load(Relaxed);
-                    goes_on
-                })?;
-            }
-        }
-        Ok(())
+/// Hands `take` the keys of the partitions that no other thread has begun, until that returns false.
+fn read(old: &former::Pool, job: &Job, mut take: impl FnMut(Vec<Entry>) -> bool) -> Result<()> {
+    let (mut batch, mut goes_on) = (Gathering::new(1, CALLS_IN_FLIGHT_MAX), true);
+    while goes_on && let Some(partition) = job.next_partition(old.partitions()) {
+        old.walk(partition, |Key { name, value, kind, expires_at_ms }| {
+            let entry = Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
+            goes_on = batch.add(entry).is_none_or(|entries| take(entries) && !job.is_stopped());
+            goes_on
+        })?;
     }
-
-    /// Makes a `call` for each key. Another thread reads them, so that a slow disk holds up no call that has begun.
-    fn serve(&self, pool: Target, call: &impl AsyncFn(&Server, &Entry) -> Result<()>) -> Result<()> {
-        let (sender, mut receiver) = mpsc::channel(KEYS_WAITING_MAX);
-        let keys = stream::poll_fn(move |task| receiver.poll_recv(task));
-        let call_for_each = async move |server: Server| {
-            let server = server.with_timeout(CALL_TIME_MAX);
-            let call_for = async |Key { name, value, kind, expires_at_ms }| {
-                let entry =
-                    Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
-                call(&server, &entry)
-                    .await
-                    .with_context(|| format!("at \"{}\"", entry.key.escape_ascii()))?;
-                self.keys_done.fetch_add(1, Relaxed);
-                Ok(())
-            };
-            keys.map(&call_for).buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>().await
-        };
-        thread::scope(|scope| {
-            let reader = scope.spawn(move || self.read(|key| sender.blocking_send(key).is_ok()));
-            pool.serve(call_for_each)?;
-            reader.join().expect("a panic aborts")
-        })
-    }
+    take(batch.entries);
+    Ok(())
 }

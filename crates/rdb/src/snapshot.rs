@@ -21,7 +21,10 @@ use crate::value::Value;
 
 const HEADER_BYTES: usize = 9;
 const CHECKSUM_VERSION_MIN: u64 = 5;
+/// The last version that both Redis and Valkey read.
+const SHARED_VERSION_MAX: u16 = 11;
 
+const STRING: u8 = 0;
 const NEVER_EVICTED: u8 = 241;
 const TEMPLATE: u8 = 242;
 /// In Valkey's versions, it lists hash slots that are being imported.
@@ -73,6 +76,7 @@ pub struct Reader<R: Read> {
     decoder: Decoder<Frame<R>>,
     version: u64,
     value_bytes_max: u64,
+    string_bytes_max: u64,
     database: u64,
     /// Redis has written it for an append-only file, so commands may follow it.
     begins_log: bool,
@@ -90,11 +94,17 @@ impl<R: Read> Reader<R> {
             decoder: Decoder::new(frame, version, Room(0))?,
             version,
             value_bytes_max,
+            string_bytes_max: value_bytes_max,
             database: 0,
             begins_log: false,
             has_checksum: false,
             database_of_writes: 0,
         })
+    }
+
+    /// The same reader, with another bound for the values that are strings.
+    pub fn with_strings_of(self, string_bytes_max: u64) -> Reader<R> {
+        Reader { string_bytes_max, ..self }
     }
 
     /// Do not call it again after `None`, or after an error.
@@ -139,7 +149,9 @@ impl<R: Read> Reader<R> {
                 }
                 encoding => {
                     let name = input.whole(Input::string)?;
-                    input.room = Some(Room(self.value_bytes_max));
+                    let bytes_max =
+                        if encoding == STRING { self.string_bytes_max } else { self.value_bytes_max };
+                    input.room = Some(Room(bytes_max));
                     let value = self.decoder.value(encoding)?;
                     return Ok(Some(Key { database: self.database, name, expires_at_ms, value }));
                 }
@@ -188,7 +200,8 @@ impl<W: Write + Seek> Writer<W> {
         self.output.write_all(&self.buffer).map(|()| self.buffer.clear())
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
+    /// Returns the dialect, if no server of the other can load the snapshot.
+    pub fn finish(mut self) -> io::Result<Option<Dialect>> {
         self.buffer.push(END);
         self.write_buffer()?;
         let header = format!("{}{:03}", if self.version < 80 { "REDIS0" } else { "VALKEY" }, self.version)
@@ -198,7 +211,8 @@ impl<W: Write + Seek> Writer<W> {
         self.output.write_all(&sum.to_le_bytes())?;
         self.output.rewind()?;
         self.output.write_all(&header)?;
-        self.output.flush()
+        self.output.flush()?;
+        Ok((self.version > SHARED_VERSION_MAX).then_some(self.dialect))
     }
 }
 

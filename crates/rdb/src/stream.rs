@@ -115,7 +115,14 @@ pub fn read(input: &mut Input<impl Read>, edition: u8) -> Result<Option<Log>> {
         (_, history.max_deleted_id, history.entries_added) =
             (read_id(input)?, read_id(input)?, input.length()?);
     }
-    let groups = input.each(|it| read_group(it, edition))?;
+    let mut groups = input.each(|it| read_group(it, edition))?;
+    if edition < 2 {
+        // Redis 6 did not count what a group had read. Its successors work that out where they can.
+        let first_id = entries.first().map_or(Id::MIN, |entry| entry.id);
+        for Group { progress, .. } in groups.iter_mut().flatten() {
+            progress.entries_read = history.added_up_to(progress.last_id, first_id, length);
+        }
+    }
     if edition >= 4 {
         input.skip_lengths(2)?;
         input.each(|it| it.string().and_then(|_| it.each(|it| it.string().and_then(|_| read_id(it)))))?;
@@ -244,4 +251,18 @@ fn no_group_is_written_as_having_read_more_than_was_added() {
             Some(log(written))
         );
     }
+}
+
+#[test]
+fn the_groups_of_redis_6_have_read_what_its_successors_say() {
+    let entries = [1, 2, 3].map(|ms| Entry { id: Id { ms, seq: 0 }, fields: vec![("f".into(), "v".into())] });
+    let mut bytes = vec![1];
+    put_string(&mut bytes, &bytes_of(entries[0].id));
+    put_string(&mut bytes, &node_of(&entries));
+    // The length, the last id, and four groups without consumers.
+    bytes.extend([3, 3, 0, 4]);
+    (0..4).for_each(|last_ms| bytes.extend([1, b'a' + last_ms, last_ms, 0, 0, 0]));
+    let log = read(&mut Input { source: &bytes[..], room: Some(Room(u64::MAX)) }, 1).unwrap().unwrap();
+    let counts = Vec::from_iter(log.groups.iter().map(|group| group.progress.entries_read));
+    assert_eq!(counts, [Some(0), Some(1), None, Some(3)]);
 }

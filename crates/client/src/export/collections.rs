@@ -21,7 +21,7 @@ impl Reader<'_> {
         self,
         key: Bytes,
         item: Item,
-        take: &mut impl FnMut(Bytes, Item) -> bool,
+        take: &mut impl AsyncFnMut(Bytes, Item) -> bool,
     ) -> Result<bool, Error> {
         let host = self.shared.host();
         let (mut goes_on, mut rested_at) = (true, host.now());
@@ -30,7 +30,7 @@ impl Reader<'_> {
                 host.sleep(REST_AFTER / 10).await;
                 rested_at = host.now();
             }
-            goes_on = take(key.clone(), Item { value, ..item.clone() });
+            goes_on = take(key.clone(), Item { value, ..item.clone() }).await;
             goes_on
         };
         pieces::take_apart(self.shared, &self, &item.value, take_piece).await?;

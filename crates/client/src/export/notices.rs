@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fabric::{Flush, Link};
 use futures::future::{join_all, select};
-use layout::{BoxId, CutId, CutKind, Map, Notice, Partition, Scratch};
+use layout::{BoxId, CutId, CutKind, Map, MapVersion, Notice, Partition, Scratch};
 use protocol::BoxSet;
 use protocol::cut::{Hosts, Phase};
 use replica::cut::HOLD_MIN;
@@ -162,7 +162,7 @@ impl<'a> Notices<'a> {
         Ok(notices)
     }
 
-    /// It needs [`Notices::keep_alive`] to run beside it, as does [`Notices::confirm`].
+    /// It needs [`Notices::keep_alive`] to run beside it, as does [`Notices::confirm_by`].
     pub async fn make_cut(&self) -> Result<(), ExportError> {
         let (host, timing) = (self.shared.host(), &self.shared.context().timing);
         let patience = (timing.step_limit * 2).min(timing.hang_up_after / 2);
@@ -194,8 +194,18 @@ impl<'a> Notices<'a> {
         }
     }
 
+    /// Confirms the cut for readers that had maps up to `newest`, and so may have read boxes which
+    /// this node does not know of yet.
+    pub async fn confirm_by(&self, newest: MapVersion) -> Result<(), ExportError> {
+        let (host, node) = (self.shared.host(), &self.shared.node);
+        while node.map().version < newest {
+            host.timeout(self.timeout, node.next_map()).await.ok_or(ExportError::LostTrack)?;
+        }
+        self.confirm().await
+    }
+
     /// Succeeds if every write so far has known which side of the cut it is on.
-    pub async fn confirm(&self) -> Result<(), ExportError> {
+    async fn confirm(&self) -> Result<(), ExportError> {
         self.beat_all(Phase::Made, Duration::ZERO).await.map(drop)
     }
 

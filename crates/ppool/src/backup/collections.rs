@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use client::internal::Assembler;
 use client::{Error, Server, ValueKind};
-use indicatif::ProgressBar;
 
 use super::file::Entry;
 
@@ -29,18 +28,17 @@ impl Entry {
     }
 }
 
-/// Stores the collections that have several pieces, and returns how many had not expired. `records` begins a pass over the file.
+/// Stores the collections that have several pieces. `records` begins a pass over the file.
 pub async fn import_large<Records: Iterator<Item = Result<Entry>>>(
     server: &Server,
     records: impl Fn() -> Result<Records>,
-    bar: &ProgressBar,
-) -> Result<u64> {
+) -> Result<()> {
     let mut stored = BTreeSet::new();
     let mut passes_in_vain = 0;
     loop {
         let count_before = stored.len();
-        let Err(error) = pass(server, records()?, &mut stored, bar).await else {
-            return Ok(stored.len() as u64);
+        let Err(error) = pass(server, records()?, &mut stored).await else {
+            return Ok(());
         };
         passes_in_vain = if stored.len() > count_before { 0 } else { passes_in_vain + 1 };
         // A bucket that was full has asked for a larger index, and the nodes of a build that has failed come back.
@@ -56,7 +54,6 @@ async fn pass(
     server: &Server,
     records: impl Iterator<Item = Result<Entry>>,
     stored: &mut BTreeSet<Bytes>,
-    bar: &ProgressBar,
 ) -> Result<()> {
     let mut assembler = server.assembler();
     for entry in records {
@@ -68,7 +65,6 @@ async fn pass(
         let name = || format!("cannot store \"{}\"", key.escape_ascii());
         if !is_skipped && assembler.add(key, value, *expires_at_ms).await.with_context(name)? {
             stored.insert(Bytes::copy_from_slice(key));
-            bar.inc(1);
         }
     }
     Ok(())

@@ -23,12 +23,41 @@ const END: u32 = u32::MAX;
 const KIND_SHIFT: u32 = 24;
 const DAMAGED: &str = "the export is damaged or cut short; use another copy";
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub key: Bytes,
     pub value: Bytes,
     pub kind: ValueKind,
     pub expires_at_ms: Option<u64>,
+}
+
+impl Entry {
+    pub fn bytes(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+}
+
+/// Entries that lack only their checksums, so that many threads can make them.
+#[derive(Default)]
+pub struct Block {
+    bytes: Vec<u8>,
+    /// Of each entry, with the room for its checksum.
+    lengths: Vec<usize>,
+}
+
+impl Block {
+    pub fn add(&mut self, Entry { key, value, kind, expires_at_ms }: &Entry) {
+        let key_bytes = (key.len() as u32).to_le_bytes();
+        let value_bytes = (value.len() as u32 | u32::from(kind.0) << KIND_SHIFT).to_le_bytes();
+        self.push(&[&key_bytes, &value_bytes, &expires_at_ms.unwrap_or(0).to_le_bytes(), key, value]);
+    }
+
+    fn push(&mut self, parts: &[&[u8]]) {
+        let start = self.bytes.len();
+        parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        self.bytes.extend([0; 8]);
+        self.lengths.push(self.bytes.len() - start);
+    }
 }
 
 pub struct Writer<W> {
@@ -46,35 +75,37 @@ impl<W: Write> Writer<W> {
         Ok(Writer { output, digest, count: 0 })
     }
 
-    pub fn add(&mut self, Entry { key, value, kind, expires_at_ms }: &Entry) -> Result<()> {
-        self.count += 1;
-        let key_bytes = (key.len() as u32).to_le_bytes();
-        let value_bytes = (value.len() as u32 | u32::from(kind.0) << KIND_SHIFT).to_le_bytes();
-        self.write(&[&key_bytes, &value_bytes, &expires_at_ms.unwrap_or(0).to_le_bytes(), key, value])
+    /// Leaves `block` empty.
+    pub fn append(&mut self, block: &mut Block) -> Result<()> {
+        self.count += block.lengths.len() as u64;
+        let mut rest = &mut block.bytes[..];
+        for length in block.lengths.drain(..) {
+            let entry;
+            (entry, rest) = rest.split_at_mut(length);
+            self.digest.update(&entry[..length - 8]);
+            entry[length - 8..].copy_from_slice(&self.digest.finalize().to_le_bytes());
+        }
+        self.output.write_all(&block.bytes)?;
+        block.bytes.clear();
+        Ok(())
     }
 
     pub fn finish(mut self) -> Result<u64> {
-        self.write(&[&END.to_le_bytes(), &[0; 4], &self.count.to_le_bytes()])?;
+        let (mut end, count) = (Block::default(), self.count);
+        end.push(&[&END.to_le_bytes(), &[0; 4], &count.to_le_bytes()]);
+        self.append(&mut end)?;
         self.output.flush()?;
-        Ok(self.count)
-    }
-
-    fn write(&mut self, parts: &[&[u8]]) -> Result<()> {
-        for part in parts {
-            self.digest.update(part);
-            self.output.write_all(part)?;
-        }
-        Ok(self.output.write_all(&self.digest.finalize().to_le_bytes())?)
+        Ok(count)
     }
 }
 
 pub fn entries(input: impl Read) -> Result<impl Iterator<Item = Result<Entry>>> {
     let mut reader = Reader { input, digest: Digest::new(CrcAlgorithm::Crc64Nvme), count: 0 };
     ensure!(
-        reader.read(MAGIC.len()).is_ok_and(|magic| magic == MAGIC[..]),
+        reader.read_after(&[], MAGIC.len()).is_ok_and(|magic| magic == MAGIC[..]),
         "this file is not from `ppool export`, nor a Redis snapshot"
     );
-    let version = reader.read(4)?.get_u32_le();
+    let version = reader.read_after(&[], 4)?.get_u32_le();
     ensure!(
         (1..=VERSION).contains(&version),
         "this export has version {version} and this ppool reads up to version {VERSION}; use the ppool that wrote it"
@@ -90,31 +121,38 @@ struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     fn next_entry(&mut self) -> Result<Option<Entry>> {
-        let mut header = self.read(16)?;
+        let mut start = [0; 16];
+        self.input.read_exact(&mut start).context(DAMAGED)?;
+        let mut header = &start[..];
         let key_bytes = header.get_u32_le();
         let value_word = header.get_u32_le();
         let value_bytes = value_word & ((1 << KIND_SHIFT) - 1);
         let kind = ValueKind((value_word >> KIND_SHIFT) as u8);
         let word = header.get_u64_le();
         if key_bytes == END {
+            self.digest.update(&start);
             self.verify()?;
             ensure!(word == self.count && self.input.read(&mut [0])? == 0, DAMAGED);
             return Ok(None);
         }
         ensure!(key_bytes as usize <= KEY_BYTES_MAX && value_bytes as usize <= VALUE_BYTES_MAX, DAMAGED);
         ensure!([ValueKind::STRING, ValueKind::HASH, ValueKind::COLLECTION].contains(&kind), DAMAGED);
-        let key = self.read(key_bytes as usize)?;
-        let value = self.read(value_bytes as usize)?;
+        let mut value = self.read_after(&start, (key_bytes + value_bytes) as usize)?;
+        let key = value.split_to(key_bytes as usize);
         self.verify()?;
         self.count += 1;
         Ok(Some(Entry { key, value, kind, expires_at_ms: (word != 0).then_some(word) }))
     }
 
-    fn read(&mut self, length: usize) -> Result<Bytes> {
-        let mut bytes = vec![0; length];
-        self.input.read_exact(&mut bytes).context(DAMAGED)?;
+    /// `start` has been read, and is summed together with these bytes.
+    fn read_after(&mut self, start: &[u8], length: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; start.len() + length];
+        bytes[..start.len()].copy_from_slice(start);
+        self.input.read_exact(&mut bytes[start.len()..]).context(DAMAGED)?;
         self.digest.update(&bytes);
-        Ok(bytes.into())
+        let mut bytes = Bytes::from(bytes);
+        bytes.advance(start.len());
+        Ok(bytes)
     }
 
     fn verify(&mut self) -> Result<()> {
@@ -138,7 +176,9 @@ fn every_flipped_bit_and_every_cut_is_noticed() {
     ];
     let mut file = Vec::new();
     let mut writer = Writer::new(&mut file).unwrap();
-    written.iter().for_each(|entry| writer.add(entry).unwrap());
+    let mut block = Block::default();
+    written.iter().for_each(|entry| block.add(entry));
+    writer.append(&mut block).unwrap();
     assert_eq!(writer.finish().unwrap(), 2);
 
     let read = |bytes: &[u8]| entries(bytes)?.collect::<Result<Vec<_>>>();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use super::redis_snapshot::{self, Leave};
 
 pub struct Source {
     file: File,
+    has_checksum: bool,
     pub is_from_redis: bool,
     /// Some collection has several [pieces](super::collections).
     pub has_large_collections: bool,
@@ -26,23 +28,43 @@ impl Source {
         let read = (&file).take(8).read_to_end(&mut start);
         read.and_then(|_| (&file).rewind()).with_context(|| format!("cannot read {}", path.display()))?;
         let is_from_redis = rdb::is_snapshot(&start);
-        if is_from_redis && !rdb::verify(BufReader::new(&file))? {
+        let has_checksum = !is_from_redis || rdb::verify(BufReader::new(&file))?;
+        if !has_checksum {
             tracing::warn!(
                 "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
             );
         }
-        Ok(Source { file, is_from_redis, has_large_collections: false, crowded_tags: BTreeSet::new() })
+        Ok(Source {
+            file,
+            has_checksum,
+            is_from_redis,
+            has_large_collections: false,
+            crowded_tags: BTreeSet::new(),
+        })
+    }
+
+    /// Tells one file from another. Nearly all end with a checksum, and for the others it goes by when they were written.
+    pub fn fingerprint(&self) -> Result<u64> {
+        let (metadata, mut last) = (self.file.metadata()?, [0; 8]);
+        self.file.read_exact_at(&mut last, metadata.len().saturating_sub(8))?;
+        let written_at_ns = (metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec()) as u64;
+        Ok(if self.has_checksum { u64::from_le_bytes(last) } else { written_at_ns })
     }
 
     /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.
     pub fn entries(&self) -> Result<impl Iterator<Item = Result<Entry>> + '_> {
+        Ok(self.records()?.filter(|record| record.as_ref().map_or(true, Entry::begins_key)))
+    }
+
+    /// The same, with all [pieces](super::collections) of a collection, and not only the first.
+    pub fn records(&self) -> Result<impl Iterator<Item = Result<Entry>> + '_> {
         self.sift(&|_, _| ())
     }
 
     /// The same pass, which tells `leave` of all other keys.
     pub fn sift<'a>(&'a self, leave: Leave<'a>) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
         (&self.file).rewind()?;
-        let input = BufReader::new(&self.file);
+        let input = BufReader::with_capacity(256 << 10, &self.file);
         let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
             true => Box::new(redis_snapshot::entries(input, leave)?),
             false => Box::new(file::entries(input)?),

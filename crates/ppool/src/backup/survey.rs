@@ -57,25 +57,34 @@ pub async fn make_ready(server: &Server, source: &Source, depth: usize) -> Resul
 /// Runs `import`, and meanwhile keeps the index from growing past `level` only to save time. The mender judges by the room
 /// that is free now. The limit stays until it is [lifted](lift_limit), so that an import that fails can be run again.
 pub async fn keeping_room<T>(server: &Server, level: u8, import: impl Future<Output = T>) -> T {
-    let node = server.node();
-    let say_limit = async || {
-        if level <= node.map().level() {
-            server.ask_for_index_only_when_refused();
-        }
-        write_limit(server, level).await;
-    };
-    say_limit().await;
+    write_limit(server, level).await;
     // Again and again, for a box may have been out, and an old limit lapses.
     let keep_saying = async {
         loop {
             tokio::time::sleep(SAY_EVERY).await;
-            say_limit().await;
+            write_limit(server, level).await;
         }
     };
     tokio::select! {
         biased;
         never = keep_saying => never,
-        output = import => output,
+        output = sparing_the_index(server, level, import) => output,
+    }
+}
+
+/// Runs the `stores` of one of an import's servers. Once the index has `level`, that asks for no more only to save time.
+pub async fn sparing_the_index<T>(server: &Server, level: u8, stores: impl Future<Output = T>) -> T {
+    let watch = async {
+        while server.node().map().level() < level {
+            server.node().next_map().await;
+        }
+        server.ask_for_index_only_when_refused();
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        never = watch => never,
+        output = stores => output,
     }
 }
 
@@ -92,7 +101,7 @@ async fn write_limit(server: &Server, level: u8) {
 
 fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
     let has_expired = |entry: &Entry| server.has_passed(entry.expires_at_ms);
-    Ok(source.entries()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
+    Ok(source.records()?.filter(move |entry| !entry.as_ref().is_ok_and(has_expired)))
 }
 
 /// Prints each key that a pool cannot hold as it is, and fails if there is any, unless it `may_leave_out`.
@@ -137,13 +146,20 @@ fn crowded_tags(server: &Server, source: &Source) -> Result<BTreeSet<Vec<u8>>> {
     // A key without braces is its own tag, which others may name. To count all of those would take too much memory.
     for has_braces in [true, false] {
         for entry in live(server, source)? {
-            let Entry { key, value, .. } = entry?;
-            let (tag, hash) = (client::tag(&key), server.node().geometry.tag_hash(&key).0);
-            if (tag != key) != has_braces || !(has_braces || by_tag.contains_key(&hash)) {
+            let entry @ Entry { key, value, kind, .. } = &entry?;
+            let (tag, hash) = (client::tag(key), server.node().geometry.tag_hash(key).0);
+            if !entry.begins_key()
+                || (tag != key) != has_braces
+                || !(has_braces || by_tag.contains_key(&hash))
+            {
                 continue;
             }
             let (keys, bytes) = by_tag.entry(hash).or_default();
-            (*keys, *bytes) = (*keys + 1, *bytes + value.len());
+            (*keys, *bytes) = (
+                *keys + 1,
+                *bytes
+                    + if *kind == ValueKind::COLLECTION { value.len().min(NODE_BYTES) } else { value.len() },
+            );
             if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
                 crowded.insert(tag.to_vec());
             }

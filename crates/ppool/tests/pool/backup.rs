@@ -206,10 +206,10 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     refuses(&mut pool.command(&["import", &file]), "nothing was imported");
     assert_eq!(pool.check()["keys"], 0);
     let report = pool.run(&["import", &file, "--leave-out-unfit"]);
-    for key in ["huge", "queue", "fans", "log", "elsewhere"] {
+    for key in ["huge", "elsewhere"] {
         assert!(report.contains(&format!("cannot take \"{key}\"")), "{report}");
     }
-    for line in ["imported 505 keys", "lists: 1", "sets: 1", "streams: 1", "other than 0: 1", "1 MiB: 1"] {
+    for line in ["imported 508 keys", "other than 0: 1", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
     pool.redis().verify(0..500, 0, 300);
@@ -218,6 +218,7 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
          HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000"
     ));
     assert_eq!(pool.run(&["get", "cart"]), "seat 7\nrow a\n");
+    assert_eq!(["queue", "fans"].map(|key| pool.run(&["get", key])), ["a\n", "a\n"]);
 }
 
 /// An export as release 0.1.0 wrote it, with its checksums.
@@ -237,6 +238,64 @@ fn write_export(path: &str, entries: impl IntoIterator<Item = (String, Vec<u8>)>
     }
     add([u64::from(u32::MAX), count].map(u64::to_le_bytes).concat());
     fs::write(path, file).unwrap();
+}
+
+#[test]
+fn many_threads_export_one_instant_and_import_and_check_all_of_it() {
+    let (source, target) = (Pool::start(&[]), Pool::start(&[]));
+    let mut redis = source.redis();
+    redis.write(0..20_000, 0, 100);
+    let (file, is_over) = (source.path("backup"), AtomicBool::new(false));
+    // Each round overwrites the same keys in turn, so at any instant they have at most two rounds, the later one first.
+    let keys = Vec::from_iter((0..300).map(|index| format!("turn{index}")));
+    let mut write_round = |round: u32| {
+        keys.iter().for_each(|key| assert!(redis.call(&["SET", key, &round.to_string()]).is_ok()))
+    };
+    write_round(0);
+    let exported = std::thread::scope(|scope| {
+        scope.spawn(|| (1..).take_while(|_| !is_over.load(Ordering::Relaxed)).for_each(write_round));
+        let exported = source.command(&["export", &file, "--threads", "5"]).output().unwrap();
+        is_over.store(true, Ordering::Relaxed);
+        exported
+    });
+    assert!(exported.status.success(), "{exported:?}");
+    assert_eq!(target.run(&["import", &file, "--threads", "3"]), "imported 20300 keys; 0 had expired\n");
+    assert_eq!(target.check()["keys"], 20_300);
+    target.redis().verify(0..20_000, 0, 100);
+    let asked = Vec::from_iter(keys.iter().map(|key| format!("INCRBY {key} 0")));
+    let rounds = Wire::connect(&target.node("gateway0").addr).pipeline(&asked);
+    let rounds = Vec::from_iter(rounds.iter().map(|it| it[1..].parse::<u32>().unwrap()));
+    assert!(rounds.is_sorted_by(|one, next| one >= next) && rounds[0] - rounds[299] <= 1, "{rounds:?}");
+}
+
+#[test]
+fn an_import_that_was_killed_goes_on_only_in_a_pool_that_has_its_first_keys() {
+    let (pool, other) = (Pool::start(&["--allow-flush"]), Pool::start(&[]));
+    let (file, checkpoint) = (pool.path("backup"), pool.path("backup.progress"));
+    other.redis().write(0..30_000, 0, 20);
+    other.run(&["export", &file]);
+    let resume = |pool: &Pool| pool.command(&["import", &file, "--resume"]);
+    refuses(&mut resume(&pool), "without --resume");
+    let stored =
+        || Some(serde_json::from_slice::<(serde_json::Value, u64)>(&fs::read(&checkpoint).ok()?).ok()?.1);
+    let begin = || {
+        _ = fs::remove_file(&checkpoint);
+        let mut import = pool.command(&["import", &file, "--threads", "2", "--depth", "2"]).spawn().unwrap();
+        eventually("it has a checkpoint", || stored() > Some(0));
+        import.kill().unwrap();
+        import.wait().unwrap();
+    };
+    begin();
+    refuses(&mut resume(&other), "into this pool");
+    assert!(pool.redis().call(&["FLUSHALL"]).is_ok());
+    refuses(&mut resume(&pool), "has been removed");
+
+    begin();
+    let before = stored().unwrap();
+    let report = format!("imported {} keys; 0 had expired, and {before} were done before\n", 30_000 - before);
+    assert_eq!(pool.run(&["import", &file, "--resume"]), report);
+    pool.redis().verify(0..30_000, 0, 20);
+    assert_eq!(stored(), None);
 }
 
 fn tagged(tag: &str, keys: usize, value_bytes: usize) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
@@ -336,10 +395,11 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
     // A key without braces counts for its tag too.
     let crowd = tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]);
     let unfit = [
-        ("list", in_snapshot(1, "list", b"\x01\x01a")),
-        ("set", in_snapshot(2, "set", b"\x01\x01a")),
-        ("ranks", in_snapshot(3, "ranks", b"\x01\x01a\x011")),
+        ("list", in_snapshot(1, "list", &[&[1], &large[..]].concat())),
+        ("set", in_snapshot(2, "set", &[&[1], &large[..]].concat())),
+        ("ranks", in_snapshot(3, "ranks", b"\x01\x01a\xfd")),
         ("fields", in_snapshot(24, "fields", &expiring_field)),
+        ("module", in_snapshot(7, "module", b"\x01\x02\x07\x05\x01v\x00")),
         ("large", in_snapshot(0, "large", &large)),
         (&long, string(&long)),
         ("late", [&b"\xfc"[..], &(1u64 << 48).to_le_bytes(), &string("late")].concat()),

@@ -27,6 +27,7 @@ mod leases;
 mod library;
 mod limits;
 mod membership;
+mod moving;
 mod operator;
 mod outages;
 mod pace;

@@ -124,25 +124,32 @@ impl<'n> ConsumerRecord<'n> {
     }
 }
 
-/// The entries that a group has read are counted as Valkey counts them, which needs no node.
-impl Header {
-    fn may_have_gap_from(&self, id: Id) -> bool {
-        self.len > 0 && self.history.max_deleted_id != Id::MIN && id <= self.history.max_deleted_id
-    }
-
-    /// How many entries had been added up to `id`, which is known only at the stream's ends.
-    fn added_up_to(&self, id: Id) -> Option<u64> {
-        let History { last_id, max_deleted_id, entries_added } = self.history;
-        if entries_added == 0 || (self.len == 0 && id <= last_id) {
+impl History {
+    /// How many entries had been added up to `id`, which is known only at the ends of a stream. That has `len` entries,
+    /// from `first_id` on.
+    pub fn added_up_to(self, id: Id, first_id: Id, len: u64) -> Option<u64> {
+        let History { last_id, max_deleted_id, entries_added } = self;
+        if entries_added == 0 || (len == 0 && id <= last_id) {
             Some(entries_added)
         } else if id != Id::MIN && id < max_deleted_id {
             None
         } else if id >= last_id {
             (id == last_id).then_some(entries_added)
         } else {
-            let is_known = id <= self.first_id && max_deleted_id < self.first_id;
-            is_known.then(|| entries_added.saturating_sub(self.len) + u64::from(id == self.first_id))
+            let is_known = id <= first_id && max_deleted_id < first_id;
+            is_known.then(|| entries_added.saturating_sub(len) + u64::from(id == first_id))
         }
+    }
+}
+
+/// The entries that a group has read are counted as Valkey counts them, which needs no node.
+impl Header {
+    fn may_have_gap_from(&self, id: Id) -> bool {
+        self.len > 0 && self.history.max_deleted_id != Id::MIN && id <= self.history.max_deleted_id
+    }
+
+    fn added_up_to(&self, id: Id) -> Option<u64> {
+        self.history.added_up_to(id, self.first_id, self.len)
     }
 
     /// A group's progress once it has read the next entry.
