@@ -29,6 +29,23 @@ So a close must come within 50 ms of the *first* command that waits. Commands th
 That alone would refuse the tail of `cat commands | nc -N`. So a half-close right behind the last byte also passes, while replies flow and until a reset shows that nobody listens.
 With TLS it does not, since the last byte may be the farewell.
 
+## A stall after a close that has passed
+
+A full close looks like the end of a stream until the next reply is reset. If the gateway paused just then, one write left on a new base: it replaced a newer value in 17 of 18 trials with pauses of 0.6 and 1.2 s.
+A close that came at once had the same hole, and slow links did what a pause did.
+
+| option | verdict |
+|---|---|
+| Write only once a reply has shown that somebody listens | The first write has no reply before it. And a client that has closed one side can leave later without a packet. |
+| A lost race counts as giving up | Scripts that send an `INCR` of one counter and close would lose increments with no fault. A paused write has lost no race, either. |
+| A stall of the thread counts | It misses slow links and boxes, and the thread that makes the write may not be the one that stalled. |
+| A standstill of the client's own commands counts (kept) | After a close, each write must leave within 0.25 s of the last call's beginning or the last reply. It needs no guess at the cause. |
+
+The price is that the rest of an `nc -N` stream is refused after such a standstill. Waiting for a client that takes its replies slowly is none, since one that is gone resets them.
+
+A post has no base, and its combiner cannot look at the client's socket. It could be applied until its deadline. Now it lapses 0.25 s after its poster's look, or after 32 round trips, and the combiner checks that before each swap.
+The poster then looks again and posts again. That goes by wall clocks, so a combiner whose clock is that far ahead serves no gateway's post, and those race as they would without it.
+
 ## Absorbing
 
 A newer put can look, lose its race against the swap that was given up, and be absorbed by it. That is linearizable, and still loses the newer value.
@@ -51,6 +68,4 @@ The looks for a close at a connection's start, after each read that followed a p
 ## What is left
 
 [The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) list it. A close that is still in the network cannot be told from a client that waits. A thread notices a stall only by a late tick, so one of under 0.3 s may go unseen.
-A full close looks like the end of a stream until the next reply is reset. If the gateway pauses just then, one write leaves on a new base: it replaced a newer value in 17 of 18 trials with pauses of 0.6 and 1.2 s.
-Untried: a stall after such a close could count as giving up, at the price of refusing the rest of an `nc -N` stream.
-A post has no base, so a combiner may apply it until its deadline. A command that changes nothing, such as a `DEL` of an absent key, makes no swap lose.
+A command that changes nothing, such as a `DEL` of an absent key, makes no swap lose.

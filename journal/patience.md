@@ -33,7 +33,7 @@ Releases that do not send `CLIENT SETINFO` count as unnamed.
 ## `redis-cli --pipe`
 
 It gives no name, and a rule that refused every load of over 2 s would break the usual way to fill a store. But it ends with an `ECHO` of 20 random bytes, and a load that fits in the backlog has all been read long before 2 s have passed.
-That command gives patience. Its bytes must not all be ASCII, so that a program's own marker does not pass. One load in a million is then not recognised.
+That command gives patience, until another follows it. Its bytes must not all be ASCII, so that a program's own marker does not pass. One load in a million is then not recognised.
 
 A larger or slower load gets refusals that name the cure. Its last `ECHO` is still answered, or `redis-cli` would wait 30 s for it.
 A client that has asked for patience is no longer read at 1 MiB a second, for that filled the backlog of any large load of small commands.

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Broken, Flush, Host, Ticket};
-use layout::{Bucket, Lane, Permit, Post, Receipt, Scratch};
+use layout::{Bucket, Lane, Order, Permit, Post, Receipt, Scratch};
 use protocol::Mark;
 use replica::register::{self, Fate};
 use replica::{Lease, Retry};
@@ -81,6 +81,8 @@ pub fn note_address(lease: &Lease, permit: Permit) -> Option<u64> {
 pub struct Hold {
     pub places: [Pigeonhole; 2],
     pub bucket: Bucket,
+    /// By the pool's time. No swap leaves for it after that.
+    pub deadline_ms: u64,
     /// What it has last put in both words.
     word: Cell<u64>,
     /// Each CAS for a permit that it has not looked at yet, with what the word should have been.
@@ -90,9 +92,9 @@ pub struct Hold {
 }
 
 impl Hold {
-    pub fn new(places: [Pigeonhole; 2], bucket: Bucket) -> Hold {
+    pub fn new(places: [Pigeonhole; 2], Order { bucket, deadline_ms, .. }: Order) -> Hold {
         let word = places[0].post.claimed().0.into();
-        Hold { places, bucket, word, asked: RefCell::default(), result: None.into() }
+        Hold { places, bucket, deadline_ms, word, asked: RefCell::default(), result: None.into() }
     }
 
     pub fn ask_for(&self, permit: Permit) {

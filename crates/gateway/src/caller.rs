@@ -78,8 +78,10 @@ impl Lookout {
         for (index, caller) in callers.iter().enumerate() {
             let is_open = has_polled && polled[index].revents().is_empty();
             if !is_open && let Some(close) = caller.delivery.close(self.host.now()) {
+                let mut wait = caller.wait();
                 // Its own thread has seen the command, and has allowed for its stalls then.
-                caller.wait().note_close(close, Time::ZERO..Time::ZERO);
+                wait.note_close(close, Time::ZERO..Time::ZERO);
+                wait.note_time(self.host.now());
             }
         }
         callers.clear();

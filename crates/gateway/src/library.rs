@@ -56,6 +56,10 @@ pub struct Habits {
     pub library: Library,
     /// By `CLIENT PATIENT ON`, or by the gateway's `--patient`.
     asks_for_patience: bool,
+    /// What a `RESET` makes of that.
+    is_gateway_patient: bool,
+    /// Its last command is the one that ends a `redis-cli --pipe`. Any further one shows that it is another client.
+    has_ended_pipe: bool,
     /// Its last WATCH has not been followed by an EXEC, or by anything else that ends it.
     pub is_watching: bool,
     /// Its last command takes a cursor.
@@ -66,10 +70,12 @@ pub struct Habits {
 }
 
 impl Habits {
-    pub fn new(asks_for_patience: bool, is_in_cluster: bool, timeout: Duration) -> Habits {
+    pub fn new(is_gateway_patient: bool, is_in_cluster: bool, timeout: Duration) -> Habits {
         Habits {
             library: Library::Unnamed,
-            asks_for_patience,
+            asks_for_patience: is_gateway_patient,
+            is_gateway_patient,
+            has_ended_pipe: false,
             is_watching: false,
             is_scanning: false,
             is_in_cluster,
@@ -84,6 +90,7 @@ impl Habits {
         self.is_scanning = is_any(&["scan", "hscan", "sscan", "zscan"]);
         self.is_watching =
             is(&words[0], "watch") || (self.is_watching && !is_any(&["exec", "discard", "unwatch", "reset"]));
+        self.has_ended_pipe = self.library == Library::Unnamed && ends_pipe(words);
         match words {
             [client, setinfo, attribute, name]
                 if is(client, "client") && is(setinfo, "setinfo") && is(attribute, "lib-name") =>
@@ -93,7 +100,7 @@ impl Habits {
             [client, patient, switch] if is(client, "client") && is(patient, "patient") => {
                 self.asks_for_patience = parse_switch(switch).unwrap_or(self.asks_for_patience);
             }
-            _ if self.library == Library::Unnamed && ends_pipe(words) => self.library = Library::Patient,
+            [reset] if is(reset, "reset") => self.asks_for_patience = self.is_gateway_patient,
             _ => {}
         }
     }
@@ -101,6 +108,7 @@ impl Habits {
     fn times_all_replies(&self) -> bool {
         matches!(self.library, Library::Unnamed | Library::Other | Library::GoRedis)
             && !self.asks_for_patience
+            && !self.has_ended_pipe
     }
 
     /// How long a command may wait for its turn in a pipeline that has written.
@@ -186,4 +194,20 @@ fn only_a_library_that_is_known_to_be_safe_has_patience_unasked() {
     }
     assert!(!has_patience(&naming("redis-rs"), true));
     assert!(has_patience("client patient on", true));
+}
+
+#[test]
+fn patience_ends_with_its_cause() {
+    let has_patience = |is_gateway_patient, commands: &[&str]| {
+        let mut habits = Habits::new(is_gateway_patient, false, Duration::ZERO);
+        for command in commands {
+            habits.note(&Vec::from_iter(command.split(' ').map(|word| Bytes::from(word.to_owned()))));
+        }
+        habits.reply_wait_max().is_none()
+    };
+    let mark = format!("ECHO {}", "é".repeat(PIPE_MARK_BYTES / 2));
+    assert!(has_patience(false, &["INCR n", &mark]));
+    assert!(!has_patience(false, &[&mark, "INCR n"]));
+    assert!(!has_patience(false, &["CLIENT PATIENT ON", "RESET"]));
+    assert!(has_patience(true, &["CLIENT PATIENT OFF", "RESET"]));
 }

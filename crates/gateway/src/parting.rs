@@ -4,6 +4,9 @@
 //! writes must not go on. But some clients close without waiting, and Redis runs their commands. Two kinds of close
 //! show that: one that comes together with the commands, and a half-close that ends a long stream, as with `nc -N`.
 //! Every other close counts as giving up.
+//!
+//! Neither kind proves that the client still wants its writes, and a socket shows nothing more until a reply is reset. So they
+//! go on only for as long as nothing holds them up, be it a pause of the gateway or a slow pool.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -12,6 +15,9 @@ use fabric::Time;
 
 /// Nobody gives up sooner.
 pub const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
+
+/// How long the commands of a client that has closed may stand still. A call that meets a failed box needs less.
+const STANDSTILL_MAX: Duration = Duration::from_millis(250);
 
 /// What a socket shows of its client's close. Where the time is not known, this has the latest that it may be.
 #[derive(Clone, Copy)]
@@ -48,6 +54,8 @@ pub struct Wait {
     in_lobby: Range<Time>,
     /// After a close before this, its writes are too old however it has parted.
     held_up_until: Time,
+    /// When its commands last got on.
+    advanced_at: Time,
     parting: Option<(Parting, Time)>,
 }
 
@@ -60,6 +68,7 @@ impl Wait {
             answered_at: idle_since,
             in_lobby,
             held_up_until: Time::ZERO,
+            advanced_at: idle_since,
             parting: None,
         }
     }
@@ -76,7 +85,26 @@ impl Wait {
     }
 
     pub fn note_reply(&mut self, now: Time) {
+        self.note_advance(now);
         self.answered_at = now;
+    }
+
+    /// A call begins, or a command has ended.
+    pub fn note_advance(&mut self, now: Time) {
+        self.note_time(now);
+        self.advanced_at = now;
+    }
+
+    /// It has waited only for the client to take replies. One that is gone resets those, so this was no standstill.
+    pub fn note_slow_reader(&mut self, now: Time) {
+        self.advanced_at = now;
+    }
+
+    /// Ends its writes for good, if they have stood still for too long since a close, which may not have been seen yet.
+    pub fn note_time(&mut self, now: Time) {
+        if now >= self.advanced_at + STANDSTILL_MAX {
+            self.note_hold_up(now - STANDSTILL_MAX);
+        }
     }
 
     /// Every command has been answered, and the socket is empty.
@@ -185,6 +213,18 @@ mod tests {
         let mut wait = Wait::new(NO_STALL);
         wait.note_close(half_close(1700, 0), ms(1000)..ms(1600));
         assert!(!wait.has_given_up());
+    }
+
+    #[test]
+    fn writes_that_stand_still_after_a_close_end_for_good_unless_the_client_has_kept_them_waiting() {
+        let mut wait = waiting();
+        wait.note_close(half_close(1000, 0), NO_STALL);
+        [1200, 1400].into_iter().for_each(|at_ms| wait.note_advance(ms(at_ms)));
+        wait.note_slow_reader(ms(5000));
+        wait.note_time(ms(5200));
+        assert!(!wait.forbids_writes());
+        [5300, 5301].into_iter().for_each(|at_ms| wait.note_reply(ms(at_ms)));
+        assert!(wait.forbids_writes());
     }
 
     #[test]

@@ -378,6 +378,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             () = rest => {}
         }
         fabric::tcp::expect_more();
+        if !self.pipeline.is_empty() {
+            caller.wait().note_slow_reader(worker.now());
+        }
         self.read_clock().await?;
         if is_lull {
             self.intake.lulls[1].until = self.now;

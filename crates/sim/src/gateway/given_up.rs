@@ -170,6 +170,44 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
     }
 }
 
+/// The close follows a command at once, so it may be that of a script which counts on its write. It may also be that of a
+/// program which was cancelled, or whose oldest command has timed out. Then the gateway stalls, or its links do.
+#[test]
+fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
+    let stalls: [fn(&Pool, &Rc<Process>); 2] =
+        [pause, |pool, thread| pool.network.cut(Some(thread.clone()), None, pool.world.now() + HOLD_UP / 2)];
+    for (threads, was_streaming) in [(1, false), (1, true), (3, false), (3, true)] {
+        play_on_seeds(1, threads, async move |scene: Scene| {
+            let world = &scene.pool.world;
+            scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+            for (case, (write, stall)) in
+                WRITES.iter().flat_map(|it| stalls.map(|stall| (it, stall))).enumerate()
+            {
+                let (write, mut client) = (write.replace('#', &case.to_string()), scene.dial_thread(0));
+                assert_eq!(scene.ask_other_gateway(format!("SET k{case} 0")).await, "+OK");
+                if was_streaming {
+                    client.send(&"INCR a\r\nINCR b\r\n".repeat(30)).await?;
+                    for _ in 0..59 {
+                        client.reply().await.unwrap();
+                    }
+                }
+                client.send(&format!("{write}\r\n")).await?;
+                // A full close looks like this until a reply is reset.
+                client.0.shutdown().await.unwrap();
+                world.sleep(Duration::from_micros(100)).await;
+                scene.first_gateway().iter().for_each(|thread| stall(&scene.pool, thread));
+                assert_eq!(scene.ask_other_gateway(format!("SET k{case} {NEWER}")).await, "+OK");
+                world.sleep(HOLD_UP * 2).await;
+                let found = scene.ask_other_gateway(format!("GET k{case}")).await;
+                if found != NEWER {
+                    return Err(format!("{write:?} has left {found} in case {case}"));
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
 /// Only the thread that makes the write can see the close, for the one that has the connection is paused.
 #[test]
 fn a_home_looks_for_the_close_of_another_threads_client() {
@@ -268,6 +306,42 @@ fn no_increment_that_was_given_up_is_posted() {
                 world.sleep(ms(150)).await;
                 let count: i64 = scene.ask_other_gateway("GET n".into()).await.parse().unwrap();
                 assert!(count < MARK, "an increment that was given up has been applied");
+            }
+            is_over.set(true);
+        };
+        futures::join!(crowd, leavers);
+        Ok(())
+    });
+}
+
+/// Both gateways are paused together, at some moment between the post and its swap.
+#[test]
+fn no_increment_that_was_posted_before_a_pause_is_added_to_a_value_from_during_it() {
+    const MARK: i64 = 1_000_000_000;
+    play(1, async |scene: Scene| {
+        let (pool, world, is_over) = (&scene.pool, &scene.pool.world, Cell::new(false));
+        let server =
+            Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await.unwrap();
+        pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        let crowd = join_all((0..8).map(async |number| {
+            let mut client = scene.dial_thread(number % 2);
+            while !is_over.get() {
+                client.pipeline(&["INCR n".into()]).await;
+            }
+        }));
+        let leavers = async {
+            for after_ms in 1..40 {
+                world.sleep(ms(150)).await;
+                let mut leaver = scene.dial_thread(0);
+                leaver.0.write_all(format!("INCRBY n {MARK}\r\n").as_bytes()).await.unwrap();
+                world.sleep(ms(after_ms)).await;
+                scene.threads.borrow().iter().for_each(|thread| pause(pool, &thread.process));
+                world.sleep(CLIENT_TIMEOUT).await;
+                drop(leaver);
+                server.put("n", "0").await.unwrap();
+                world.sleep(HOLD_UP).await;
+                let count: i64 = scene.ask_other_gateway("GET n".into()).await.parse().unwrap();
+                assert!(count < MARK, "an increment that was given up after {after_ms} ms has been applied");
             }
             is_over.set(true);
         };
