@@ -5,6 +5,7 @@ use std::time::Duration;
 use replica::Timing;
 
 use crate::node_cache::NodeCache;
+use crate::types::TAG_KEYS_MAX;
 
 /// The settings of a [`Client`](crate::Client) or [`Server`](crate::Server). No setting here can make an
 /// answer wrong.
@@ -23,6 +24,9 @@ pub struct Config {
     pub combine_after_races: u32,
     /// How long the server waits for boxes and for space. Each time is taken as at least 10 µs, and at most a day.
     pub timing: Timing,
+    /// The simulator lets tags overflow sooner.
+    #[doc(hidden)]
+    pub tag_keys_max: usize,
 }
 
 impl Default for Config {
@@ -34,6 +38,7 @@ impl Default for Config {
             calls_max: 16 << 10,
             combine_after_races: 2,
             timing: Timing::default(),
+            tag_keys_max: TAG_KEYS_MAX,
         }
     }
 }

@@ -39,7 +39,7 @@ impl Janitor {
         let deadline = self.0.host().now() + timeout;
         let (next, counts) =
             scan::page(&self.0, cursor, usize::MAX, deadline, async |_, _, entries: Vec<Entry>| {
-                let keys = entries.iter().filter(|entry| entry.part == 0);
+                let keys = entries.iter().filter(|entry| entry.part == 0 && !entry.is_overflow_flag());
                 let hidden = keys.clone().filter(|entry| entry.is_hidden()).count() as u64;
                 Ok(vec![KeyCount { listed: keys.count() as u64 - hidden, hidden }])
             })

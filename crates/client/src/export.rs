@@ -146,7 +146,8 @@ impl Reader<'_> {
             scan::page_of(self.shared, Asker::Export, at.to_cursor(), depth, deadline, read).await
         };
         let (next, items) = self.patiently(page).await?;
-        for (key, item) in items {
+        for (name, item) in items {
+            let key = self.shared.node.geometry.key_of(name);
             let goes_on = match item.kind {
                 ValueKind::COLLECTION => Box::pin(self.collection(key, item, &mut take)).await?,
                 _ => take(key, item).await,

@@ -24,7 +24,7 @@ use crate::once::{Terms, once, with_result};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::Found;
-use crate::update::{BLOCKED, CROWDED, LAPSED, Needs, Noted, Update};
+use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
@@ -169,7 +169,7 @@ impl<'a> Errand<'a> {
         }
     }
 
-    /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way.
+    /// It fails as [`BLOCKED`] or [`CROWDED`] if intents are in its way, and as [`MOVED`] if a key has left.
     pub async fn call<T: 'static>(
         self,
         keys: impl IntoIterator<Item = Bytes>,
@@ -482,6 +482,9 @@ impl<'a> Errand<'a> {
     pub async fn read_past(self, key: Bytes) -> Result<Found, Error> {
         let keys = [key.clone()];
         let look = move |update: &mut Update| {
+            if update.lacks_key() {
+                update.fail(MOVED);
+            }
             let rank = update.sight(&key).rank;
             let found = update.get(&key).map_or(Found::Absent(rank), |item| Found::Present(item, rank));
             let has_expired =

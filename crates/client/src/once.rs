@@ -1,6 +1,6 @@
 //! One call in its bucket's queue, from start to end. If it meets an intent, that is for its caller to deal with.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use fabric::Time;
 use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
 use crate::hold::Hold;
+use crate::large_tags::Naming;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
-use crate::update::{BLOCKED, CROWDED, Change, Keys, Needs, PARTED, Update};
+use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs, PARTED, Update};
 use crate::write;
 
 pub fn check_key(key: &[u8]) -> Result<(), Error> {
@@ -36,21 +37,24 @@ pub struct Terms<'a> {
     pub waited: Duration,
 }
 
-/// A call that an intent has kept from running. It has changed nothing.
+/// A call that an intent has kept from running, or whose key has left. It has changed nothing.
 pub struct Blocked {
-    /// [`BLOCKED`] or [`CROWDED`].
+    /// [`BLOCKED`], [`CROWDED`] or [`MOVED`].
     pub obstacle: Error,
     pub keys: Vec<Bytes>,
     pub change: Change,
 }
 
 /// Runs `change` on keys that share a bucket, and waits for the outcome.
+///
+/// A caller's write of one key goes to its [outlying](crate::outlying) name, if it is known to have one. All other calls
+/// choose their names themselves.
 pub async fn once(
     shared: &Rc<Shared>,
     keys: impl IntoIterator<Item = Bytes>,
     terms: Terms<'_>,
     trail: Option<Trail>,
-    change: Change,
+    mut change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
     let arrived = shared.host().now();
     if !matches!(terms.needs, Needs::Nothing | Needs::Intents { .. }) {
@@ -60,12 +64,23 @@ pub async fn once(
     let mut bucket = None;
     let mut named = Keys::new();
     for key in keys {
-        check_key(&key)?;
+        check_key(map.geometry.outlying_key(&key).unwrap_or(&key))?;
         let (located, fingerprint) = map.locate(&key);
         if bucket.replace(located).is_some_and(|other| other != located) {
             return Err(PARTED);
         }
         named.push((key, fingerprint));
+    }
+    let mut untied = None;
+    if !shared.large_tags.is_empty()
+        && !matches!(terms.origin, Origin::Get | Origin::Transaction)
+        && let [(name, fingerprint)] = &mut named[..]
+    {
+        *name = map.geometry.key_of(std::mem::take(name));
+        let naming = shared.large_tags.rename(&map, std::slice::from_mut(name));
+        untied = naming.map(|naming| tie(&mut change, naming));
+        *fingerprint = map.geometry.fingerprint(name);
+        bucket = Some(map.locate(name).0);
     }
     if shared.node.is_closed() {
         return Err(Error::Unavailable);
@@ -83,13 +98,26 @@ pub async fn once(
     call.level.set(map.partition(bucket.partition).growth.level());
     write::enqueue(shared, bucket, call.clone());
     match call.outcome().await {
-        Err(obstacle @ (BLOCKED | CROWDED)) => {
+        Err(obstacle @ (BLOCKED | CROWDED | MOVED)) => {
             let keys = call.keys.iter().map(|(key, _)| key.clone()).collect();
             let change = call.change.take().expect("a blocked call keeps it");
+            let change = untied.map_or(change, |untied| untied.replace(Box::new(|_| ())));
             Ok(Some(Box::new(Blocked { obstacle, keys, change })))
         }
         outcome => outcome.map(|()| None),
     }
+}
+
+/// Has `change` [go by](Update::go_by) a `naming`. Returns it as it was.
+fn tie(change: &mut Change, naming: Rc<Naming>) -> Rc<RefCell<Change>> {
+    let untied = Rc::new(RefCell::new(std::mem::replace(change, Box::new(|_| ()))));
+    let (inner, naming) = (untied.clone(), Some(naming));
+    *change = Box::new(move |update| {
+        if update.go_by(&naming) {
+            inner.borrow_mut()(update);
+        }
+    });
+    untied
 }
 
 /// Makes a [`Change`] of a closure that returns something. The second closure gives what its last run returned.

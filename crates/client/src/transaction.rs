@@ -40,10 +40,9 @@ use crate::call::Trail;
 use crate::error::Error;
 use crate::line::Places;
 use crate::meet::{Errand, Progress, calls_at_once};
-use crate::once::check_key;
 use crate::recall::Recall;
 use crate::shared::Shared;
-use crate::types::{TAG_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
+use crate::types::{CALL_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
 use crate::update::{Changes, Directory, Effects, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update};
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
@@ -62,9 +61,7 @@ const SNAPSHOT_SHARE: u32 = 16;
 /// After this share of its time, any change stops waiting for gaps even in the middle of a look.
 const GAPS_SHARE: u32 = 4;
 
-const TOO_MANY_KEYS: Error = Error::Invalid(
-    "an update names from 1 to 4096 keys, and at most 256 of one {tag}; split it into several",
-);
+const TOO_MANY_KEYS: Error = Error::Invalid("an update names from 1 to 4096 keys; split it into several");
 const TOO_MANY_BYTES: Error = Error::Invalid(
     "an update across tags reads at most 16 MiB and writes at most 16 MiB; split it into several",
 );
@@ -150,11 +147,10 @@ struct Coordinator {
 
 /// Sorts distinct keys into tags, and checks the limits.
 pub fn group(mut keys: Vec<Bytes>) -> Result<Vec<Vec<Bytes>>, Error> {
-    keys.iter().try_for_each(|key| check_key(key))?;
     keys.sort_unstable_by(|one, other| (layout::tag(one), one).cmp(&(layout::tag(other), other)));
     keys.dedup();
     let tags = keys.chunk_by(|one, next| layout::tag(one) == layout::tag(next));
-    if keys.is_empty() || keys.len() > UPDATE_KEYS_MAX || tags.clone().any(|tag| tag.len() > TAG_KEYS_MAX) {
+    if keys.is_empty() || keys.len() > UPDATE_KEYS_MAX || tags.clone().any(|tag| tag.len() > CALL_KEYS_MAX) {
         return Err(TOO_MANY_KEYS);
     }
     Ok(tags.map(<[_]>::to_vec).collect())

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use layout::{Entry, ValueKind, Version};
+use layout::{Entry, Lift, ValueKind, Version, outlying_rank};
 use protocol::{Rank, Timeline};
 
 use crate::expiry::{from_unix_ms, to_unix_ms};
@@ -16,10 +16,13 @@ pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const UPDATE_KEYS_MAX: usize = 4096;
 /// An update across tags can read values of this length in all, and write as much.
 pub const UPDATE_BYTES_MAX: usize = 16 << 20;
-/// This many keys can share a `{tag}`.
+/// This many keys of a `{tag}` share one bucket, and change together in one write. With more, the tag **overflows**: from
+/// then on each new key has a bucket of its own on the same boxes, and an update of several takes a transaction.
 pub const TAG_KEYS_MAX: usize = 256;
-/// The values of one `{tag}` can be this long together. A tag at both limits takes under half of its bucket.
+/// A `{tag}` also overflows if its values are longer than this together. A tag at both limits takes under half of its bucket.
 pub const TAG_VALUE_BYTES_MAX: usize = 8 << 20;
+/// The most keys of one tag that a bucket ever has, or that a call can name there.
+pub const CALL_KEYS_MAX: usize = 2 * TAG_KEYS_MAX;
 
 /// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +81,16 @@ impl Found {
 
     pub(crate) fn absent_at(rank: Rank) -> Found {
         Found::Absent(rank)
+    }
+
+    /// What callers see of what was found under an [outlying](crate::outlying) name.
+    pub(crate) fn outlying(self, lift: Lift) -> Found {
+        match self {
+            Found::Present(item, rank) => {
+                Found::Present(Item { version: lift.raise(item.version), ..item }, outlying_rank(rank))
+            }
+            Found::Absent(rank) => Found::Absent(outlying_rank(rank)),
+        }
     }
 
     pub(crate) fn sight(&self, timeline: Timeline) -> Sight {

@@ -1,5 +1,5 @@
 //! An **alias** stands for a long key in what a large transaction writes. It has all that places the key, so a call that
-//! names it meets the same entries as one that names the key. No value is ever stored under it.
+//! names it meets the same entries as one that names the key. No key's value is ever stored under it.
 //!
 //! ```text
 //! alias   0xff | sign 7 | tag hash 8 | fingerprint 8 | hash slot 2
@@ -22,11 +22,15 @@ impl Geometry {
         if key.len() <= ALIAS_BYTES {
             return key.clone();
         }
+        self.alias(self.tag_hash(key), self.fingerprint(key), HashSlot::of(key))
+    }
+
+    pub(crate) fn alias(&self, tag: TagHash, fingerprint: Fingerprint, slot: HashSlot) -> Bytes {
         let mut alias = Vec::with_capacity(ALIAS_BYTES);
         alias.put_u64_le(self.sign());
-        alias.put_u64_le(self.tag_hash(key).0);
-        alias.put_u64_le(self.fingerprint(key).0);
-        alias.put_u16_le(HashSlot::of(key).0);
+        alias.put_u64_le(tag.0);
+        alias.put_u64_le(fingerprint.0);
+        alias.put_u16_le(slot.0);
         alias.into()
     }
 

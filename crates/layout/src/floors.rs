@@ -47,10 +47,19 @@ impl Map {
         self.timeline != before
     }
 
-    fn raise_floors(&mut self, unix_ms: u64, is_due: impl Fn(usize, &Partition) -> bool) {
+    /// For a salvage, which like a restore may undo what servers have learnt.
+    pub fn begin_timeline(&mut self, unix_ms: u64) {
+        self.timeline = Timeline(self.random(unix_ms));
+    }
+
+    fn random(&self, unix_ms: u64) -> u64 {
         // Boot ids are random, and no restore brings one back.
         let start = checksum_words(self.timeline.0, [self.version.0, unix_ms]);
-        let random = self.members().fold(start, |sum, (_, member)| checksum_words(sum, [member.boot]));
+        self.members().fold(start, |sum, (_, member)| checksum_words(sum, [member.boot]))
+    }
+
+    fn raise_floors(&mut self, unix_ms: u64, is_due: impl Fn(usize, &Partition) -> bool) {
+        let random = self.random(unix_ms);
         for (_, partition) in self.partitions.iter_mut().enumerate().filter(|(index, it)| is_due(*index, it))
         {
             partition.floor = partition.floor.raised(partition.membership.generation(), unix_ms, random);

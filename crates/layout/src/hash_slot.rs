@@ -15,6 +15,12 @@ pub fn tag(key: &[u8]) -> &[u8] {
     }
 }
 
+/// Whether the key is more than its [`tag`].
+#[inline]
+pub fn has_tag(key: &[u8]) -> bool {
+    tag(key).len() < key.len()
+}
+
 /// A number below [`HashSlot::COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HashSlot(pub u16);

@@ -34,8 +34,8 @@ pub struct Summary {
     pub vote: Vote,
     /// The key written last, if there is any key.
     pub subject: Option<Fingerprint>,
-    /// The bucket holds keys besides the subject, or some entry of a transaction, or it is
-    /// [guarded](crate::State::guarded). So no call misses an intent or a guard.
+    /// The bucket holds keys besides the subject, or some entry of a transaction, or an overflow flag, or it is
+    /// [guarded](crate::State::guarded). So no call misses an intent, a flag or a guard.
     pub neighbours: bool,
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
@@ -52,7 +52,9 @@ impl Summary {
     pub fn of(header: &Header) -> Summary {
         let state = &header.state;
         let subject = state.entries.first().map(|entry| entry.fingerprint);
-        let is_neighbour = |entry: &Entry| Some(entry.fingerprint) != subject || entry.role != Role::Value;
+        let is_neighbour = |entry: &Entry| {
+            Some(entry.fingerprint) != subject || entry.role != Role::Value || entry.is_overflow_flag()
+        };
         Summary {
             vote: header.vote(),
             subject,

@@ -51,6 +51,7 @@ mod leader;
 mod lists;
 mod memory;
 mod missed;
+mod outliers;
 mod pace;
 mod patrol;
 mod placement;

@@ -2,7 +2,7 @@
 //! mender does it only when asked, and only to buckets that it finds lost itself.
 //!
 //! The partition first gets a new generation, so that the salvaged state is above whatever may turn up later. Once
-//! that is fenced, what [`Wreck`] has chosen to keep is written to every replica.
+//! that is fenced, what [`Wreck`] has chosen to keep is written to every replica, with the way to its [`Outliers`].
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -17,6 +17,7 @@ use replica::{Fault, PieceReader, Step, recover, register};
 use serde::Serialize;
 
 use crate::leader::Leader;
+use crate::outliers::Outliers;
 use crate::setback::Setback;
 use crate::wreck::{Wreck, can_judge};
 
@@ -111,7 +112,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
     // An intent stands for its staged value, or for a delete.
     let is_change = |it: &&Entry| it.role == Role::Value || it.effect() == Some(Effect::Replace);
     let dropped = highest.entries.iter().filter(is_dropped).filter(is_change);
-    for entry in kept.entries.iter().filter(|entry| entry.is_key()) {
+    for entry in kept.entries.iter().filter(|entry| entry.is_key() && !entry.is_overflow_flag()) {
         let is_newest = highest.entries.iter().any(|it| it.unplaced() == entry.unplaced())
             && !dropped.clone().any(|it| it.key_fingerprint() == entry.fingerprint);
         let list = if is_newest { &mut lost.readable_keys } else { &mut lost.older_keys };
@@ -129,6 +130,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
 }
 
 pub fn quote(geometry: &layout::Geometry, key: &[u8]) -> String {
+    let key = geometry.outlying_key(key).unwrap_or(key);
     if geometry.is_alias(key) {
         "?".into()
     } else if geometry.hidden_label(key).is_some() {
@@ -171,24 +173,37 @@ pub async fn salvage(leader: &Leader<'_>, buckets: impl Iterator<Item = Bucket>)
     let begin_generations = |map: &mut Map| {
         let partitions: BTreeSet<_> = lost.iter().map(|bucket| bucket.partition).collect();
         partitions.into_iter().for_each(|id| map.partition_mut(id).membership.begin_salvage(unix_ms));
+        map.begin_timeline(unix_ms);
         !lost.is_empty()
     };
     leader.publish(begin_generations).await?;
-    for bucket in lost {
-        let attempt = async |step: &Step| {
-            // A deposed leader's consent is not its successor's.
-            let is_ready = step.map().term == leader.council.term
-                && step.group().fenced().includes(step.group().active());
-            if is_ready { restart(step).await } else { Err(Fault::Silent) }
-        };
-        leader.retry(bucket).run(attempt).await?;
-        tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
+    // A deposed leader's consent is not its successor's.
+    let require_fence = async |step: &Step| {
+        let is_fenced = step.group().fenced().includes(step.group().active());
+        if step.map().term == leader.council.term && is_fenced { Ok(()) } else { Err(Fault::Silent) }
+    };
+    lost.sort_by_key(|bucket| bucket.partition);
+    for lost in lost.chunk_by(|one, next| one.partition == next.partition) {
+        leader.retry(lost[0]).run(require_fence).await?;
+        let outliers = Outliers::find(leader, lost[0].partition, lost).await?;
+        for &bucket in lost {
+            let attempt = async |step: &Step| {
+                require_fence(step).await?;
+                restart(step, &outliers).await
+            };
+            leader.retry(bucket).run(attempt).await?;
+            tracing::warn!(%bucket, "salvaged a lost bucket, as an operator asked");
+        }
     }
     Ok(())
 }
 
-async fn restart(step: &Step) -> Result<(), Fault> {
-    let Some(Wreck { highest, kept, only_drops }) = Wreck::find(step).await? else { return Ok(()) };
+async fn restart(step: &Step, outliers: &Outliers) -> Result<(), Fault> {
+    let Some(Wreck { highest, mut kept, only_drops }) = Wreck::find(step).await? else { return Ok(()) };
+    if step.is_void(kept.rank) {
+        kept.entries.clear();
+    }
+    outliers.mark_in(step, &mut kept)?;
     // What the bucket had at an export's cut is lost too.
     replica::cut::Cuts::of(step).abandon(step, layout::Notice::NONE).await?;
     let heard = step.heard();
@@ -218,7 +233,6 @@ async fn restart(step: &Step) -> Result<(), Fault> {
     let entries = kept
         .entries
         .iter()
-        .filter(|_| !step.is_void(kept.rank))
         // It may have been made in a state that is gone.
         .filter(|entry| entry.decision() != Some(Decision::Pending))
         .map(|&entry| Entry { version: Version::first_of(step.partition().floor, seq), ..entry })

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use layout::{Entry, Role, State};
+use layout::{Entry, Role, State, WriteId};
 use protocol::transaction::Decision;
 use protocol::{Answer, Rank, Replica, ReplicaSet};
 use replica::{Fault, Step};
@@ -74,7 +74,7 @@ impl Wreck {
 }
 
 /// The states whose records can be read, highest first. The step keeps all of their blobs that are sound.
-async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
+pub async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
     step.insist_on(step.reachable());
     step.hear_all().await;
     let mut states = Vec::new();
@@ -135,7 +135,8 @@ fn readable_values(step: &Step, chosen: &State, sources: &[&State]) -> Vec<Entry
         let sources = if own[0].role == Role::Value { sources } else { &sources[..1] };
         let mut values = sources.iter().map(|state| Vec::from_iter(state.parts(own[0].fingerprint).copied()));
         let value = values.find(|parts| (1..=spare_entries).contains(&parts.len()) && is_whole(step, parts));
-        let value = value.or_else(|| relic(step, &own[0])).unwrap_or_default();
+        let value =
+            value.or_else(|| relic(step, &own[0])).or_else(|| flag(step, &own[0])).unwrap_or_default();
         // Several receipts of one transaction make the same relic.
         if !value
             .iter()
@@ -159,4 +160,14 @@ fn relic(step: &Step, entry: &Entry) -> Option<Vec<Entry>> {
     let (relic, blob) = entry.as_relic(step.geometry());
     step.blobs.borrow_mut().push((relic, blob));
     Some(vec![relic])
+}
+
+/// Servers may go by an overflow flag for as long as its entry can be read, whatever has become of its blob.
+fn flag(step: &Step, entry: &Entry) -> Option<Vec<Entry>> {
+    entry.is_overflow_flag().then_some(())?;
+    // With the same write, a replica would keep its damaged blob.
+    let write = WriteId(!entry.write.0);
+    let (flag, blob) = step.geometry().salvaged_flag(step.bucket.partition, entry.tag, write);
+    step.blobs.borrow_mut().push((flag, blob));
+    Some(vec![flag])
 }

@@ -45,8 +45,8 @@ pub struct Floor {
     since: Generation,
 }
 
-/// A random number that a map gets anew with each rise of a floor. Two steps whose maps have the same one have no
-/// restore between them.
+/// A random number that a map gets anew with each rise of a floor, and with each salvage. Two steps whose maps have the same
+/// one have no restore between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline(pub u64);
 

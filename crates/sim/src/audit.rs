@@ -157,7 +157,7 @@ impl Auditor {
 
     /// The seq of the state that gave a key this version. In an aged pool several floors may be below it. One that is too
     /// low gives a seq that no box has come near.
-    fn seq_of(&self, key: &[u8], version: u64) -> u64 {
+    pub fn seq_of(&self, key: &[u8], version: u64) -> u64 {
         let (homes, count, floors) = (self.homes(key), version / Version::POSITIONS, self.floors.borrow());
         let below = floors.range((homes[0].partition, 0)..=(homes[0].partition, count));
         let seqs = Vec::from_iter(below.map(|&(_, floor)| count - floor));

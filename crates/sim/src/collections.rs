@@ -229,6 +229,10 @@ pub fn outgrow_index(recipe: &mut Recipe) {
 }
 
 pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
+    draw_pool_for_tags_of(client::TAG_KEYS_MAX, seed, traced)
+}
+
+pub fn draw_pool_for_tags_of(tag_keys_max: usize, seed: u64, traced: bool) -> Rc<Pool> {
     use Fault::*;
     let world = World::new(seed, traced);
     let dice = &world.dice;
@@ -249,6 +253,7 @@ pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
         outgrow_index(&mut recipe);
         recipe.mender.occupied_share_max = 0.03;
     }
+    recipe.client.tag_keys_max = tag_keys_max;
     Pool::new(world, recipe)
 }
 

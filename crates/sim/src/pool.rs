@@ -85,7 +85,7 @@ impl Pool {
         network.add_observer(Rc::new(ActivationAudit::new(auditor.clone())));
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),
-            workload: Workload::new(auditor.clone(), recipe.mix.clone(), recipe.client.timeout),
+            workload: Workload::new(auditor.clone(), recipe.mix.clone(), &recipe.client),
             scans: Scans::default(),
             auditor,
             nodes: RefCell::default(),

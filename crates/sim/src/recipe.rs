@@ -166,6 +166,7 @@ impl Recipe {
             calls_max: 64,
             combine_after_races: dice.pick(&[1, 1, 2]),
             timing: timing.clone(),
+            tag_keys_max: client::TAG_KEYS_MAX,
         };
         let dice = &whole.named("meta");
         let meta = meta::Config {

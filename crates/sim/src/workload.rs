@@ -9,6 +9,8 @@ use client::Server;
 use client::internal::Recency;
 use futures::future::Either;
 use history::{Change, Condition, History, Key, Outcome, Reply, Request, Value};
+use layout::{Lift, Version, outlying_rank};
+use protocol::Rank;
 
 use crate::audit::Auditor;
 use crate::machine::{Clock, Dice, Process, World};
@@ -84,6 +86,9 @@ pub struct Workload {
     pub mix: Mix,
     pub history: RefCell<History>,
     pub abandoned: Cell<u64>,
+    /// Tags overflow in this run.
+    has_large_tags: bool,
+    pub outlying_answers: Cell<u64>,
     /// While this is set, no random call begins.
     pub held_back: Cell<bool>,
     /// The last version that anybody saw of each key.
@@ -105,7 +110,7 @@ pub struct Caller {
 }
 
 impl Workload {
-    pub fn new(auditor: Rc<Auditor>, mix: Mix, timeout: Duration) -> Workload {
+    pub fn new(auditor: Rc<Auditor>, mix: Mix, config: &client::Config) -> Workload {
         let (versions, unsettled) = (vec![Cell::new(0); mix.keys], vec![Cell::new(0); mix.keys]);
         let ((history, abandoned, tokens), began) = (Default::default(), auditor.world.now());
         Workload {
@@ -114,13 +119,15 @@ impl Workload {
             mix,
             history,
             abandoned,
+            has_large_tags: config.tag_keys_max < client::TAG_KEYS_MAX,
+            outlying_answers: Cell::default(),
             held_back: Cell::default(),
             versions,
             unsettled,
             tokens,
             is_balanced: Cell::new(true),
             began,
-            timeout,
+            timeout: config.timeout,
         }
     }
 
@@ -128,6 +135,23 @@ impl Workload {
         match self.mix.keys_per_tag as u64 {
             1 => format!("key{key}").into(),
             per_tag => format!("{{tag{}}}{key}", key / per_tag).into(),
+        }
+    }
+
+    /// The names under which a key may be stored.
+    pub fn stored_names(&self, key: Bytes) -> impl Iterator<Item = Bytes> + use<> {
+        let outlying = self.has_large_tags.then(|| self.auditor.plan.geometry.outlying_name(&key));
+        [key].into_iter().chain(outlying)
+    }
+
+    /// What is stored for a version that `server` has shown, and under which name.
+    fn stored(&self, server: &Server, key: Bytes, version: u64) -> (Bytes, u64) {
+        match server.last_lift_of(&key).filter(|lift| self.auditor.seq_of(&key, version) >= lift.0) {
+            Some(lift) => {
+                self.outlying_answers.update(|count| count + 1);
+                (self.auditor.plan.geometry.outlying_name(&key), version - lift.raise(Version(0)).0)
+            }
+            None => (key, version),
         }
     }
 
@@ -267,13 +291,21 @@ impl Workload {
         while !stop() {
             let name = self.name(dice.below(self.mix.keys) as Key);
             let recency = dice.pick(&[Recency::Cheapest, Recency::Latest]);
+            let lift = caller.server.last_lift_of(&name).unwrap_or(Lift(0));
             let glance = Box::pin(caller.server.known_committed(&name, recency));
             let patience = Box::pin(self.world.sleep(self.timeout));
             if let Either::Left((Some(watermark), _)) = futures::future::select(glance, patience).await
                 && !stop()
             {
-                self.auditor.require_durable_at(&name, watermark.rank.seq);
-                watermark.version.inspect(|last| self.auditor.require_durable(&name, last.0));
+                let (name, seq, lift) =
+                    match watermark.rank.seq.checked_sub(outlying_rank(Rank::default()).seq) {
+                        Some(seq) => (self.auditor.plan.geometry.outlying_name(&name), seq, lift),
+                        None => (name, watermark.rank.seq, Lift(0)),
+                    };
+                self.auditor.require_durable_at(&name, seq);
+                if let Some(last) = watermark.version {
+                    self.auditor.require_durable(&name, last.0 - lift.raise(Version(0)).0);
+                }
             }
             self.world.sleep(Duration::from_millis(1) + dice.up_to(Duration::from_millis(20))).await;
         }
@@ -292,7 +324,7 @@ impl Workload {
         let encode = |key, value| self.encode(&dice, key, value);
         let outcome =
             caller::call_with(&caller.server, &request, |key| self.name(key), encode, values::decode).await;
-        self.note_versions(&request, &outcome);
+        self.note_versions(&caller.server, &request, &outcome);
         self.check_balance(&request, &outcome);
         world.note(format_args!("{name} ends #{index} {outcome:?}"));
         world.absorb(index as u64);
@@ -344,12 +376,13 @@ impl Workload {
     }
 
     /// A version that a caller has been told must be durable.
-    fn note_versions(&self, request: &Request, outcome: &Outcome) {
+    fn note_versions(&self, server: &Server, request: &Request, outcome: &Outcome) {
         let saw = |key: Key, version: Option<u64>| {
             if let Some(version) = version {
-                self.auditor.require_durable(&self.name(key), version);
-                self.auditor.require_secured(&self.name(key), version);
-                self.auditor.note_answer(&self.name(key), version);
+                let (name, stored) = self.stored(server, self.name(key), version);
+                self.auditor.require_durable(&name, stored);
+                self.auditor.require_secured(&name, stored);
+                self.auditor.note_answer(&name, stored);
                 self.versions[key as usize].set(version);
             }
         };
@@ -357,7 +390,9 @@ impl Workload {
         match (request, reply) {
             (&Request::Get { key }, Reply::Got(Some(item))) => saw(key, item.version),
             (&Request::Put { key, value: value @ Value::Token(_), .. }, _) => {
-                self.auditor.note_put(&self.name(key), |bytes| values::decode(key, bytes) == value)
+                for name in self.stored_names(self.name(key)) {
+                    self.auditor.note_put(&name, |bytes| values::decode(key, bytes) == value);
+                }
             }
             (&Request::PutIf { key, .. }, &Reply::AppliedAt(version)) => saw(key, Some(version)),
             (Request::Update { changes }, Reply::Read(items)) => changes

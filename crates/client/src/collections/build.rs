@@ -103,10 +103,6 @@ impl Build {
             if !collection.root.is_empty() {
                 update.put_kind(&key, value.clone(), ValueKind::COLLECTION, expires_at_ms);
             }
-            if scaffold.is_none() {
-                // An import must take whatever a pool has acknowledged.
-                update.waive_tag_limits();
-            }
             Some(sequel)
         };
         match call::once(

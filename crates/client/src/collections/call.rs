@@ -22,13 +22,14 @@ use crate::call::Origin;
 use crate::collection::Collection;
 use crate::desk::{Desk, Setback};
 use crate::error::Error;
+use crate::meet::Errand;
 use crate::once::Terms;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::submit;
 use crate::transaction::{self, Reading};
-use crate::types::TAG_KEYS_MAX;
-use crate::update::{LAPSED, Needs, Sequel, Update};
+use crate::types::CALL_KEYS_MAX;
+use crate::update::{LAPSED, MOVED, Needs, Sequel, Update};
 
 /// A call gives way to the server that runs the jobs until so many of its runs have been void.
 const VOID_RUNS_BORNE: u32 = 2;
@@ -76,7 +77,7 @@ async fn run(
         let has_only_missed = setbacks.iter().all(|setback| matches!(setback, Setback::Miss(..)));
         // If it had to wait for a job after this, that would take away what it has fetched.
         desk.is_pressed.update(|is_pressed| is_pressed || has_only_missed);
-        let bucket = shared.node.map().locate(&keys[0]).0;
+        let bucket = shared.locate(&keys[0]).0;
         // It may be a reader, which needs no turn. But that does not come back, and its server neither races nor runs jobs.
         let writes =
             || shared.hot.has_rivals(shared.context(), bucket) || shared.stewards.is_at_work(&keys[0]);
@@ -143,6 +144,28 @@ async fn keep_turn(shared: &Shared, bucket: Bucket, began: Time) -> Option<Claim
 /// One write if the keys share a bucket, and otherwise one transaction. Its caller has `waited` before.
 pub async fn once<T: 'static>(
     shared: &Rc<Shared>,
+    mut keys: Vec<Bytes>,
+    reading: impl Fn() -> Reading,
+    until: (Time, Option<&Recall>),
+    waited: Duration,
+    change: impl FnMut(&mut Update) -> T + Clone + 'static,
+) -> Result<T, Error> {
+    let errand = Errand::new(shared, until.0);
+    loop {
+        // The write of one key follows that by itself.
+        let (names, naming) =
+            if keys.len() == 1 { (std::mem::take(&mut keys), None) } else { errand.names_of(&keys).await? };
+        let mut change = change.clone();
+        let change = move |update: &mut Update| update.go_by(&naming).then(|| change(update));
+        match once_named(shared, names, &reading, until, waited, change).await {
+            Err(MOVED) => Box::pin(errand.look_for_overflow(&keys)).await?,
+            outcome => return Ok(outcome?.expect("a call fails unless its names hold")),
+        }
+    }
+}
+
+async fn once_named<T: 'static>(
+    shared: &Rc<Shared>,
     keys: Vec<Bytes>,
     reading: impl FnOnce() -> Reading,
     (deadline, recall): (Time, Option<&Recall>),
@@ -150,7 +173,7 @@ pub async fn once<T: 'static>(
     change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
     let terms = Terms { needs: Needs::Values, origin: Origin::Write, deadline, recall, hold: None, waited };
-    if (1..=TAG_KEYS_MAX).contains(&keys.len()) && keys[1..].iter().all(|key| tag(key) == tag(&keys[0])) {
+    if (1..=CALL_KEYS_MAX).contains(&keys.len()) && keys[1..].iter().all(|key| tag(key) == tag(&keys[0])) {
         return submit::run(shared, keys, terms, change).await;
     }
     match transaction::group(keys)? {
@@ -173,11 +196,22 @@ pub async fn update_slowly<Seen, Thought, T>(
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
     let hidden = Hidden { deadline: Some(deadline), ..Hidden::new(shared) };
-    let (desk, tags) = (Desk::new(&shared.stock), transaction::group(keys)?);
-    let look = |update: &mut Update| update.run_at(&desk, look).0;
-    let change = |update: &mut Update, thought| update.run_at(&desk, |update| change(update, thought));
+    let errand = Errand::new(shared, deadline);
+    let (names, naming) = errand.names_of(&keys).await?;
+    let (desk, tags) = (Desk::new(&shared.stock), transaction::group(names)?);
+    let look = |update: &mut Update| {
+        update.go_by(&naming);
+        update.run_at(&desk, look).0
+    };
+    let change = |update: &mut Update, thought| {
+        update.go_by(&naming);
+        update.run_at(&desk, |update| change(update, thought))
+    };
     let ran =
         transaction::run_slowly(shared, tags, reading, (waited, deadline, recall), look, think, change).await;
+    if matches!(ran, Err(MOVED)) {
+        return errand.look_for_overflow(&keys).await.map(|()| None);
+    }
     let Some((output, sequel)) = ran? else { return Ok(None) };
     let Some((setbacks, _)) = follow_up(&hidden, sequel) else { return Ok(Some(output)) };
     overcome(&hidden, &desk, setbacks).await.map(|_| None)

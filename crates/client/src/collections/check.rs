@@ -20,7 +20,8 @@ pub async fn bucket(shared: &Rc<Shared>, bucket: Bucket) -> Result<Vec<(Bytes, R
     let hidden = Hidden::new(shared);
     let is_root = |entry: &Entry| entry.role == Role::Value && entry.kind == ValueKind::COLLECTION;
     let mut verdicts = Vec::new();
-    for (key, item) in hidden.list(bucket, is_root).await? {
+    for (name, item) in hidden.list(bucket, is_root).await? {
+        let key = shared.node.geometry.key_of(name);
         let verdict = async { check(&hidden, &key, &Collection::decode(&item.value)?).await }.await;
         verdicts.push((key, verdict));
     }

@@ -109,7 +109,7 @@ impl Pruner {
 
     /// Some replica of the bucket has had these entries.
     pub fn note(&self, bucket: Bucket, entries: &[Entry]) {
-        for entry in entries.iter().filter(|entry| entry.is_hidden()) {
+        for entry in entries.iter().filter(|entry| entry.is_hidden() && !entry.is_overflow_flag()) {
             let rushed_at = self.rushed_at.borrow().get(&bucket.partition).copied();
             let is_urgent = usize::from(entry.key_bytes) == self.tether_key_bytes
                 || rushed_at.is_some_and(|at| self.shared.host().now() < at + RUSH);

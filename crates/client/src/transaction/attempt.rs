@@ -17,7 +17,7 @@ use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
 use crate::types::VALUE_BYTES_MAX;
-use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update, Wording};
+use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, MOVED, Needs, PARTED, Update, Wording};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -69,7 +69,8 @@ impl Tag {
 
 /// Whether a write was refused for what it would have stored. That depends on what the change has read.
 fn is_refusal(error: Error) -> bool {
-    matches!(error, Error::Invalid(_) | Error::Full) && !matches!(error, PARTED | LAPSED | Reading::REFUSED)
+    matches!(error, Error::Invalid(_) | Error::Full)
+        && !matches!(error, PARTED | LAPSED | MOVED | Reading::REFUSED)
 }
 
 impl Coordinator {

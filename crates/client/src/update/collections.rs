@@ -170,7 +170,7 @@ impl Update {
     #[doc(hidden)]
     pub fn witness_of_contents(&self, key: &[u8]) -> Version {
         match self.readable_collection(key).zip(self.entry(key)) {
-            Some((collection, root)) => collection.version_of_contents(root.version),
+            Some((collection, root)) => self.shown(key, collection.version_of_contents(root.version)),
             None => self.witness(key),
         }
     }
@@ -191,7 +191,8 @@ impl Update {
     }
 
     pub(crate) fn all_keys(&self) -> Vec<Bytes> {
-        self.parts().iter().flat_map(|part| &part.keys).map(|(key, _)| key.clone()).collect()
+        let names = self.parts().iter().flat_map(|part| &part.keys);
+        names.map(|(name, _)| self.geometry.key_of(name.clone())).collect()
     }
 
     /// Runs a caller's change.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, Version, WriteId, intent_on};
 use protocol::transaction::{Decision, Effect, Verdict};
 
-use super::{KeyChange, Update, assemble};
+use super::{KeyChange, MOVED, Update, assemble};
 
 /// A value up to this long is written again when its intent is applied, if the step has it at hand.
 const RENEWED_BYTES_MAX: usize = 8 << 10;
@@ -189,6 +189,9 @@ impl Update {
         changes: &[KeyChange],
         closes: bool,
     ) {
+        if self.lacks_key() {
+            return self.fail(MOVED);
+        }
         self.staging = Some(id);
         // The coordinator reads the time next, so its clock must be checked as for any write that uses it.
         *self.began_lifetime.get_mut() |= closes;

@@ -2,21 +2,25 @@
 //!
 //! A transaction is judged when it is staged, as if it had committed. Any other that has intents in the bucket may yet
 //! end either way. A call is accepted if it fits however they end, and refused if it cannot. Otherwise it waits for them.
+//!
+//! A call that does not fit its tag is not refused. It leaves the tag's overflow flag, and is made again.
 
 use std::collections::HashMap;
 use std::ops::Add;
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
-use layout::{Entry, Role, Tier};
+use layout::{Entry, Role, Tier, has_overflowed};
 use protocol::transaction::Effect;
 
-use super::{CROWDED, Update};
+use super::{CROWDED, MOVED, Update};
 use crate::error::Error;
-use crate::types::{TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX};
+use crate::types::{CALL_KEYS_MAX, TAG_VALUE_BYTES_MAX};
 
-const TOO_MANY_KEYS: Error = Error::Invalid("a {tag} holds at most 256 keys; use more tags");
-const TOO_MANY_BYTES: Error =
-    Error::Invalid("the values of a {tag} hold at most 8 MiB together; use more tags");
+const TAG_BUCKET_FULL: Error = Error::Invalid(
+    "the keys that a {tag} had before it overflowed hold at most 16 MiB together; delete this one and store it again, \
+     which frees it of that limit",
+);
 
 const NO_ROOM_FOR_INTENTS: Error = Error::Invalid(
     "this key's bucket has no room for a transaction's new values beside the old ones; change fewer large values of \
@@ -67,16 +71,17 @@ struct Undecided<'a> {
 }
 
 impl Update {
-    /// Judges what a call has left, so that it may pass a limit on its way, as a rename does.
-    pub(super) fn check_limits(&self) -> Result<(), Error> {
+    /// Judges what a call has left, so that it may pass a limit on its way, as a rename does. If a tag must overflow,
+    /// `overflowing` gets one of its keys.
+    pub(super) fn check_limits(&self, overflowing: &mut Option<Bytes>) -> Result<(), Error> {
         // So few parts cannot be too long together either.
-        if self.entries.len() <= TAG_KEYS_MAX.min(self.geometry.entries_max()) {
+        if self.entries.len() <= self.tag_keys_max.min(self.geometry.entries_max()) {
             return Ok(());
         }
         // Only a call that makes something grow can be to blame.
         if self.tier < Tier::Delete {
-            self.check_values(usize::min)?;
-            self.check_values(usize::max).map_err(|_| CROWDED)?;
+            self.check_values(usize::min, overflowing)?;
+            self.check_values(usize::max, &mut None).map_err(|_| CROWDED)?;
         }
         let is_foreign = |entry: &Entry| {
             entry.is_untidy() && entry.transaction().is_some_and(|id| Some(id) != self.staging)
@@ -90,38 +95,38 @@ impl Update {
         }
     }
 
-    /// For an import, which must take whatever a pool has acknowledged. Call it last, in an update of one tag.
-    /// Returns whether the tag is past a limit.
-    #[doc(hidden)]
-    pub fn waive_tag_limits(&mut self) -> bool {
-        let is_past = matches!(self.check_values(usize::min), Err(TOO_MANY_KEYS | TOO_MANY_BYTES));
-        self.waives_tag_limits = true;
-        is_past
-    }
-
     /// `pick` chooses between the ways in which another transaction may leave a key.
-    fn check_values(&self, pick: fn(usize, usize) -> usize) -> Result<(), Error> {
-        if self.load(pick, |_| true).entries > self.geometry.entries_max() {
-            return Err(BUCKET_FULL);
-        } else if self.waives_tag_limits || self.tier == Tier::Repair {
-            // A full tag too must take what only borrows room, or its collections could never shrink.
-            return Ok(());
-        }
-        for keys in self.keys.chunk_by(|one, next| layout::tag(&one.0) == layout::tag(&next.0)) {
+    fn check_values(
+        &self,
+        pick: fn(usize, usize) -> usize,
+        overflowing: &mut Option<Bytes>,
+    ) -> Result<(), Error> {
+        // A full tag too must take what only borrows room, or its collections could never shrink.
+        let tags = self.keys.chunk_by(|one, next| layout::tag(&one.0) == layout::tag(&next.0));
+        for keys in tags.filter(|_| self.tier != Tier::Repair) {
             let tag = self.geometry.tag_hash(&keys[0].0);
             let load = self.load(pick, |entry| entry.tag == tag);
-            if load.keys > TAG_KEYS_MAX {
-                return Err(TOO_MANY_KEYS);
-            } else if load.bytes > TAG_VALUE_BYTES_MAX {
-                return Err(TOO_MANY_BYTES);
+            if !has_overflowed(&self.entries, || tag) {
+                if load.keys > self.tag_keys_max || load.bytes > TAG_VALUE_BYTES_MAX {
+                    *overflowing = Some(keys[0].0.clone());
+                    return Err(MOVED);
+                }
+            } else if load.keys > CALL_KEYS_MAX {
+                // Only the intents of this transaction keep its new keys here.
+                return Err(MOVED);
+            } else if load.bytes > 2 * TAG_VALUE_BYTES_MAX {
+                return Err(TAG_BUCKET_FULL);
             }
+        }
+        if self.load(pick, |_| true).entries > self.geometry.entries_max() {
+            return Err(BUCKET_FULL);
         }
         Ok(())
     }
 
     /// What the keys that `count` will take, once all transactions have ended.
     fn load(&self, pick: fn(usize, usize) -> usize, counts: impl Fn(&Entry) -> bool) -> Load {
-        let entries = self.entries.iter().filter(|entry| counts(entry));
+        let entries = self.entries.iter().filter(|entry| counts(entry) && !entry.is_overflow_flag());
         let nothing = Load::default();
         let undecided = |intent| Undecided { intent, old: nothing, staged: nothing, has_expired: false };
         let intents = entries.clone().filter(|entry| entry.role == Role::Intent);

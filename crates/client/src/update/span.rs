@@ -104,6 +104,7 @@ impl Update {
             run: Ok(false),
             span: None,
             desk: None,
+            naming: None,
             ..*self
         })
     }
@@ -133,6 +134,7 @@ impl Update {
             run: Ok(false),
             span: None,
             desk: None,
+            naming: None,
             ..copies[0]
         };
         whole.span = Some(Box::new(Span { excerpts: copies, directory: directory.clone() }));
@@ -169,7 +171,8 @@ impl Update {
 
 impl Span {
     fn number_of(&self, key: &[u8]) -> usize {
-        *self.directory.get(key).expect("an update touches only the keys that it names")
+        let outlying = || self.directory.get(&self.excerpts[0].geometry.outlying_name(key));
+        *self.directory.get(key).or_else(outlying).expect("an update touches only the keys that it names")
     }
 }
 

@@ -1,8 +1,7 @@
 //! `import`. Once the file is known to fit, one thread reads it, and hands its keys to the others by partition.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -19,7 +18,7 @@ use super::checkpoint::Checkpoint;
 use super::collections::import_large;
 use super::file::Entry;
 use super::source::Source;
-use super::store::{Manner, Stored, store};
+use super::store::{Manner, store};
 use super::survey;
 use crate::job::{Job, aside};
 use crate::options::on_own_server;
@@ -47,7 +46,7 @@ pub struct ImportArgs {
 pub fn import(ImportArgs { args, file, leave_out_unfit, resume }: ImportArgs) -> Result<()> {
     let mut source = Source::open(&file)?;
     let (count, checkpoint, skipped) = args.pool.with_server(async |server| {
-        let count = survey::name_unfit_keys(&server, &mut source, leave_out_unfit)?;
+        let count = survey::name_unfit_keys(&mut source, leave_out_unfit)?;
         let checkpoint = Checkpoint::of(&server, &file, &source, count)?;
         let skipped = if resume { Some(checkpoint.load(&server, &source).await?) } else { None };
         Ok((count, checkpoint, skipped))
@@ -68,8 +67,8 @@ fn load(
         let boxes = server.node().map().members().count();
         let (threads, depth) = args.threads_and_depth(count - skipped, boxes, CALLS_IN_FLIGHT_MAX);
         let spare_level = survey::make_ready(&server, &source, depth).await?;
-        let (job, (expired, overgrown)) = (Job::new("importing", Some(count)), Default::default());
-        Ok(Import { source, pool, checkpoint, job, skipped, threads, depth, spare_level, expired, overgrown })
+        let (job, expired) = (Job::new("importing", Some(count)), Default::default());
+        Ok(Import { source, pool, checkpoint, job, skipped, threads, depth, spare_level, expired })
     })?;
     import.job.count(skipped);
     import.checkpoint.iter().for_each(|it| it.save(skipped));
@@ -100,12 +99,6 @@ fn load(
     let expired = import.expired.into_inner();
     let earlier = if resumed.is_some() { format!(", and {skipped} were done before") } else { String::new() };
     say!("imported {} keys; {expired} had expired{earlier}", count - skipped - expired)?;
-    for tag in import.overgrown.into_inner().expect("a panic aborts") {
-        let tag = tag.escape_ascii();
-        say!(
-            "the tag {{{tag}}} has more than 256 keys or 8 MiB; all are there, but it takes no puts until some are deleted"
-        )?;
-    }
     Ok(())
 }
 
@@ -121,7 +114,6 @@ struct Import {
     depth: usize,
     spare_level: u8,
     expired: AtomicU64,
-    overgrown: Mutex<BTreeSet<Vec<u8>>>,
 }
 
 impl Import {
@@ -181,10 +173,8 @@ impl Import {
         let name = || format!("cannot store \"{}\"", entry.key.escape_ascii());
         if server.has_passed(entry.expires_at_ms) {
             self.expired.fetch_add(1, Relaxed);
-        } else if !entry.is_partial()
-            && store(server, entry, Manner::Replace).await.with_context(name)? == Stored::PastLimits
-        {
-            self.overgrown.lock().expect("a panic aborts").insert(client::tag(&entry.key).to_vec());
+        } else if !entry.is_partial() {
+            store(server, entry, Manner::Replace).await.with_context(name)?;
         }
         Ok(())
     }

@@ -1,6 +1,5 @@
 //! A file to import, of either kind.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -17,8 +16,6 @@ pub struct Source {
     pub is_from_redis: bool,
     /// Some collection has several [pieces](super::collections).
     pub has_large_collections: bool,
-    /// The tags whose keys are left out, all of them.
-    pub crowded_tags: BTreeSet<Vec<u8>>,
 }
 
 impl Source {
@@ -34,13 +31,7 @@ impl Source {
                 "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
             );
         }
-        Ok(Source {
-            file,
-            has_checksum,
-            is_from_redis,
-            has_large_collections: false,
-            crowded_tags: BTreeSet::new(),
-        })
+        Ok(Source { file, has_checksum, is_from_redis, has_large_collections: false })
     }
 
     /// Tells one file from another. Nearly all end with a checksum, and for the others it goes by when they were written.
@@ -69,12 +60,6 @@ impl Source {
             true => Box::new(redis_snapshot::entries(input, leave)?),
             false => Box::new(file::entries(input)?),
         };
-        Ok(entries.filter(move |entry| match entry {
-            Ok(Entry { key, .. }) if self.crowded_tags.contains(client::tag(key)) => {
-                leave(key, "keys whose {tag} has more than 256 keys or 8 MiB");
-                false
-            }
-            _ => true,
-        }))
+        Ok(entries)
     }
 }

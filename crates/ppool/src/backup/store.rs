@@ -9,22 +9,12 @@ use super::file::Entry;
 use super::survey;
 use crate::options::patiently;
 
-#[derive(PartialEq)]
-pub enum Stored {
-    Plainly,
-    /// Its tag is now too large. An earlier release let that happen, and so can the keys that the pool had before.
-    PastLimits,
-}
-
-pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<Stored, client::Error> {
+pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<(), client::Error> {
     let began = Instant::now();
-    let mut waives_limits = false;
     loop {
-        match patiently(|| put(server, entry, manner, waives_limits)).await {
-            Err(client::Error::Invalid(_)) if !waives_limits => waives_limits = true,
+        match patiently(|| put(server, entry, manner)).await {
             // Its bucket is full, for the pool had keys of its own there. The refusal has asked for a larger index.
             Err(client::Error::Invalid(_)) if began.elapsed() < survey::GROWTH_PATIENCE * 2 => {
-                waives_limits = false;
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
             outcome => return outcome,
@@ -39,28 +29,21 @@ pub enum Manner {
     Add,
 }
 
-async fn put(
-    server: &Server,
-    entry: &Entry,
-    manner: Manner,
-    waives_limits: bool,
-) -> Result<Stored, client::Error> {
+async fn put(server: &Server, entry: &Entry, manner: Manner) -> Result<(), client::Error> {
     let Entry { kind, expires_at_ms, .. } = *entry;
     let (key, value) = (entry.key.clone(), entry.value.clone());
-    if kind == ValueKind::STRING && manner == Manner::Replace && !waives_limits {
-        return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await.map(|()| Stored::Plainly);
+    if kind == ValueKind::STRING && manner == Manner::Replace {
+        return server.put_expiring(key, value, expiry_at_ms(expires_at_ms)).await;
     }
     if kind == ValueKind::COLLECTION {
         assert!(manner == Manner::Replace, "no former format has collections");
-        return server.assembler().add(&key, &value, expires_at_ms).await.map(|_| Stored::Plainly);
+        return server.assembler().add(&key, &value, expires_at_ms).await.map(drop);
     }
     let keys = [key.clone()];
     let change = move |update: &mut Update| {
-        if manner != Manner::Replace && update.version(&key).is_some() {
-            return Stored::Plainly;
+        if manner == Manner::Replace || update.version(&key).is_none() {
+            update.put_kind(&key, value.clone(), kind, expires_at_ms);
         }
-        update.put_kind(&key, value.clone(), kind, expires_at_ms);
-        if waives_limits && update.waive_tag_limits() { Stored::PastLimits } else { Stored::Plainly }
     };
     server.update(keys, change).await
 }

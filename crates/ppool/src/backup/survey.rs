@@ -1,7 +1,7 @@
 //! What `import` finds out before it writes, so that nothing is changed by a file that is damaged or does not fit.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,8 @@ const SWEEPS_MAX: u32 = 3;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 /// What an entry takes in a record's header. The rest of a header takes as much.
 const ENTRY_BYTES: u64 = 56;
+/// Only from so many entries on are the keys of a bucket counted by tag. To count every tag would take too much memory.
+const UNCOUNTED_ENTRIES: u16 = 16;
 /// About the least that a collection has for each of its nodes.
 const NODE_BYTES: usize = 8 << 10;
 
@@ -106,11 +108,7 @@ fn live<'a>(server: &'a Server, source: &'a Source) -> Result<impl Iterator<Item
 
 /// Prints each key that a pool cannot hold as it is, and fails if there is any, unless it `may_leave_out`.
 /// Returns how many other keys the file has.
-pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool) -> Result<u64> {
-    // An export's tags are not checked, for whatever a pool has acknowledged must be taken.
-    if source.is_from_redis {
-        source.crowded_tags = crowded_tags(server, source)?;
-    }
+pub fn name_unfit_keys(source: &mut Source, may_leave_out: bool) -> Result<u64> {
     let counts = RefCell::new(BTreeMap::<&str, u64>::new());
     let unsaid = std::cell::Cell::new(None);
     let leave = |key: &[u8], kind| {
@@ -138,36 +136,6 @@ pub fn name_unfit_keys(server: &Server, source: &mut Source, may_leave_out: bool
     Ok(count)
 }
 
-/// Redis has no limits on a tag.
-fn crowded_tags(server: &Server, source: &Source) -> Result<BTreeSet<Vec<u8>>> {
-    let mut crowded = BTreeSet::new();
-    // The number of keys and the bytes of values.
-    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
-    // A key without braces is its own tag, which others may name. To count all of those would take too much memory.
-    for has_braces in [true, false] {
-        for entry in live(server, source)? {
-            let entry @ Entry { key, value, kind, .. } = &entry?;
-            let (tag, hash) = (client::tag(key), server.node().geometry.tag_hash(key).0);
-            if !entry.begins_key()
-                || (tag != key) != has_braces
-                || !(has_braces || by_tag.contains_key(&hash))
-            {
-                continue;
-            }
-            let (keys, bytes) = by_tag.entry(hash).or_default();
-            (*keys, *bytes) = (
-                *keys + 1,
-                *bytes
-                    + if *kind == ValueKind::COLLECTION { value.len().min(NODE_BYTES) } else { value.len() },
-            );
-            if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
-                crowded.insert(tag.to_vec());
-            }
-        }
-    }
-    Ok(crowded)
-}
-
 fn least_level(map: &Map) -> u8 {
     map.partitions.iter().map(|partition| partition.growth.level()).min().unwrap_or(0)
 }
@@ -184,10 +152,27 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
     let mut entries = vec![0u16; geometry.partitions as usize * buckets];
     let mut bytes = vec![0; geometry.partitions as usize];
     let (mut fullest, mut occupied, mut nodes_so_far) = (0, 0, vec![0; geometry.partitions as usize]);
+    // The number of keys and the bytes of values.
+    let mut by_tag: HashMap<u64, (usize, usize)> = HashMap::new();
     for entry in live(server, source)? {
         let entry @ Entry { key, value, kind, .. } = &entry?;
-        let partition = geometry.locate(key).0.partition.0 as usize;
-        bytes[partition] += stored_bytes(geometry, key, value.len());
+        let (partition, tag) = (geometry.locate(key).0.partition.0 as usize, geometry.tag_hash(key));
+        let is_collection = *kind == ValueKind::COLLECTION;
+        let mut index = geometry.index_at(level, tag) as usize;
+        let mut key = key.clone();
+        if entry.begins_key()
+            && entries[partition * buckets + index] >= UNCOUNTED_ENTRIES
+            && geometry.may_leave(&key)
+        {
+            let (keys, bytes) = by_tag.entry(tag.0).or_default();
+            *keys += 1;
+            *bytes += if is_collection { value.len().min(NODE_BYTES) } else { value.len() };
+            if *keys > TAG_KEYS_MAX || *bytes > TAG_VALUE_BYTES_MAX {
+                key = geometry.outlying_name(&key);
+                index = geometry.index_at(level, geometry.tag_hash(&key)) as usize;
+            }
+        }
+        bytes[partition] += stored_bytes(geometry, &key, value.len());
         let mut add = |index: usize, parts: usize| {
             let count = &mut entries[partition * buckets + index];
             let is_first = u64::from(*count == 0);
@@ -195,9 +180,7 @@ fn fill_at(server: &Server, source: &Source, level: u8) -> Result<Fill> {
             (fullest, occupied) = (fullest.max(usize::from(*count)), occupied + is_first);
             bytes[partition] += is_first * ENTRY_BYTES;
         };
-        let is_collection = *kind == ValueKind::COLLECTION;
         if entry.begins_key() {
-            let index = geometry.index_at(level, geometry.tag_hash(key)) as usize;
             add(index, if is_collection { 1 } else { geometry.parts(value.len()) });
         }
         // Its nodes are spread over the buckets of its partition.

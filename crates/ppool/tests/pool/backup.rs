@@ -179,6 +179,7 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     Redis::connect(&address).write(0..500, 0, 300);
     let long = "v".repeat(5000);
     let mut theirs = Wire::connect(&address);
+    theirs.pipeline(&Vec::from_iter((0..257).map(|index| format!("SET {{crowd}}{index} 1"))));
     theirs.expect(&format!(
         "SET count -12 => +OK \n SET hold x PXAT 9000000000000 => +OK \n SET packed {long} => +OK
          HSET cart seat 7 row a => :2 \n HSET wide f {long} => :1 \n SETRANGE huge 2000000 x => :2000001
@@ -197,9 +198,6 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     flipped[whole.len() / 2..].fill(0);
     fs::write(pool.path("damaged.rdb"), flipped).unwrap();
     refuses(&mut pool.command(&["import", &pool.path("damaged.rdb")]), "damaged or cut short");
-    theirs.pipeline(&Vec::from_iter((0..257).map(|index| format!("SET {{crowd}}{index} 1"))));
-    theirs.expect("SWAPDB 0 1 => +OK \n SAVE => +OK");
-    refuses(&mut pool.command(&["import", &file]), "more than 256 keys or 8 MiB: 257");
     assert_eq!(pool.check()["keys"], 0);
 
     fs::write(&file, whole).unwrap();
@@ -209,13 +207,13 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     for key in ["huge", "elsewhere"] {
         assert!(report.contains(&format!("cannot take \"{key}\"")), "{report}");
     }
-    for line in ["imported 508 keys", "other than 0: 1", "1 MiB: 1"] {
+    for line in ["imported 765 keys", "other than 0: 1", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
     pool.redis().verify(0..500, 0, 300);
     Wire::connect(&pool.node("gateway0").addr).expect(&format!(
         "INCR count => :-11 \n PEXPIRETIME hold => :9000000000000 \n GET packed => $5000 {long}
-         HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000"
+         HGETALL cart => *4 $4 seat $1 7 $3 row $1 a \n HSTRLEN wide f => :5000 \n EXISTS {{crowd}}0 {{crowd}}256 => :2"
     ));
     assert_eq!(pool.run(&["get", "cart"]), "seat 7\nrow a\n");
     assert_eq!(["queue", "fans"].map(|key| pool.run(&["get", key])), ["a\n", "a\n"]);
@@ -305,17 +303,17 @@ fn tagged(tag: &str, keys: usize, value_bytes: usize) -> impl Iterator<Item = (S
 
 /// An earlier release could acknowledge such writes.
 #[test]
-fn an_export_with_tags_past_their_limits_is_imported() {
-    let pool = Pool::start(&[]);
+fn an_export_with_tags_that_overflow_is_imported() {
+    let pool = crate::gateway::start_patient(&[]);
     let file = pool.path("backup");
-    write_export(&file, tagged("many", 260, 1).chain(tagged("large", 9, 1 << 20)));
+    // No bucket could take the first.
+    write_export(&file, tagged("many", 3000, 1).chain(tagged("large", 9, 1 << 20)));
     let report = pool.run(&["import", &file]);
-    for line in ["imported 269 keys", "{many} has more than", "{large} has more than"] {
-        assert!(report.contains(line), "{report}");
-    }
-    assert_eq!(pool.check()["keys"], 269);
-    Wire::connect(&pool.node("gateway0").addr)
-        .expect("GET {many}259 => $1 v \n STRLEN {large}8 => :1048576 \n DEL {large}7 {large}8 => :2 \n SET {large}7 v => +OK");
+    assert!(report.contains("imported 3009 keys"), "{report}");
+    assert_eq!(pool.check()["keys"], 3009);
+    Wire::connect(&pool.node("gateway0").addr).expect(
+        "GET {many}2999 => $1 v \n STRLEN {large}8 => :1048576 \n DEL {large}7 {large}8 => :2 \n SET {large}7 v => +OK",
+    );
 }
 
 /// All its tags are in one partition, so most buckets stay empty.
@@ -392,8 +390,6 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
     let string = |key: &str| in_snapshot(0, key, b"\x01v");
     let large = [&b"\x80\x00\x10\x00\x01"[..], &vec![b'v'; (1 << 20) + 1]].concat();
     let expiring_field = [&[1; 8][..], b"\x01\x01\x01f\x01v"].concat();
-    // A key without braces counts for its tag too.
-    let crowd = tagged("cart", 256, 0).map(|(key, _)| key).chain(["cart".into()]);
     let unfit = [
         ("list", in_snapshot(1, "list", &[&[1], &large[..]].concat())),
         ("set", in_snapshot(2, "set", &[&[1], &large[..]].concat())),
@@ -403,7 +399,6 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
         ("large", in_snapshot(0, "large", &large)),
         (&long, string(&long)),
         ("late", [&b"\xfc"[..], &(1u64 << 48).to_le_bytes(), &string("late")].concat()),
-        ("cart", crowd.flat_map(|key| string(&key)).collect()),
         ("elsewhere", [&b"\xfe\x01"[..], &string("elsewhere")].concat()),
     ];
     let names = |report: &str, key: &str| report.contains(&format!("cannot take \"{key}\""));
@@ -418,7 +413,7 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
 
     write_snapshot(&file, &all);
     let report = pool.run(&["import", &file, "--leave-out-unfit"]);
-    assert!(unfit.iter().all(|(key, _)| names(&report, key)) && names(&report, "{cart}0"), "{report}");
+    assert!(unfit.iter().all(|(key, _)| names(&report, key)), "{report}");
     assert_eq!(pool.check()["keys"], 1);
     assert_eq!(pool.run(&["get", "fit"]).trim_end(), "v");
 }

@@ -160,16 +160,32 @@ fn an_upgrade_that_stops_while_it_moves_its_files_is_finished_by_up() {
 /// Half of its small values were deleted, and large ones put until it refused them. So those lie in pieces, with nested lists.
 #[test]
 fn a_pool_that_is_full_to_the_brim_arrives_whole() {
-    let mut pool = on_free_ports(unpack("format-5-full"));
+    arrives_whole("format-5-full");
+}
+
+/// Each tag was filled until it refused a put: with keys, with bytes, with both, or with the longest keys.
+#[test]
+fn tags_at_the_limits_of_a_bucket_arrive_whole_and_take_more_keys() {
+    let (pool, mut wire) = arrives_whole("format-5-tags");
+    for tag in ["many", "long", "both", "names"] {
+        wire.expect(&format!("SET {{{tag}}}more 1 => +OK\nGET {{{tag}}}more => $1 1"));
+    }
+    pool.assert_sound();
+}
+
+/// For a kept pool whose values repeat their keys, up to the lengths in `lengths.txt`.
+fn arrives_whole(name: &str) -> (Pool, Wire) {
+    let mut pool = on_free_ports(unpack(name));
     succeeds(&mut upgrade(&pool));
     pool.open(&[]);
     let lengths = fs::read_to_string(pool.path("lengths.txt")).unwrap();
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
     for (key, length) in lengths.lines().map(|line| line.split_once(' ').unwrap()) {
         let value = String::from_iter(format!("{key},").chars().cycle().take(length.parse().unwrap()));
-        wire.expect(&format!("GET {key} => ${length} {value}"));
+        assert!(wire.call(&format!("GET {key}")) == format!("${length} {value}"), "{key} has changed");
     }
     wire.expect(&format!("DBSIZE => :{}", lengths.lines().count()));
+    (pool, wire)
 }
 
 /// Format 5 mended one flipped bit without any other replica.

@@ -38,26 +38,39 @@ async fn add_across_tags(server: &Server) -> Result<(), Error> {
     server.update(["b", "{t}new"], |update| update.put("{t}new", "")).await
 }
 
-/// However far a dead coordinator's delete has come, the tag takes a new key exactly if the old one is gone.
+async fn new_key_has_stayed(server: &Server) -> Result<Option<bool>, String> {
+    let sight = server.sight(&said(server.find(b"{t}new").await)?);
+    Ok(sight.version.map(|_| !layout::is_outlying_rank(sight.rank)))
+}
+
+/// However far a dead coordinator's delete has come, a new key makes the tag overflow exactly if the old one is still there.
 #[test]
 fn a_delete_across_tags_makes_room_once_it_has_committed_and_no_sooner() {
-    for is_plain in [false, true] {
+    // A tag that has overflowed stays so. So a delete that was aborted has a successor only if it met no new key.
+    let stories: [&[_]; 3] = [&[(4, true)], &[(4, false), (8, true)], &[(8, true), (4, true)]];
+    for (story, is_plain) in stories.into_iter().flat_map(|story| [(story, false), (story, true)]) {
         play_with_large_buckets(async move |pool, server| {
-            let mut outcomes = Vec::new();
-            for nth in [4, 8] {
+            for &(nth, adds) in story {
                 fill_tag(&server, TAG_KEYS_MAX, Expiry::Never).await?;
                 pool.kill(&Sleeper::begin(pool, nth, ms(1000), make_room).await?.node);
-                let added =
-                    if is_plain { server.put("{t}new", "").await } else { add_across_tags(&server).await };
+                if adds {
+                    said(if is_plain {
+                        server.put("{t}new", "").await
+                    } else {
+                        add_across_tags(&server).await
+                    })?;
+                }
                 // This ends the transaction, unless something else has.
                 let was_deleted = !said(server.delete("{t}0").await)?;
-                let is_right =
-                    if was_deleted { added.is_ok() } else { matches!(added, Err(Error::Invalid(_))) };
-                require(is_right, &format!("deleted: {was_deleted}, and a new key ends as {added:?}"))?;
+                require(was_deleted == (nth == 8), "the coordinator died elsewhere than it should")?;
+                let has_stayed = new_key_has_stayed(&server).await?;
+                require(
+                    has_stayed == adds.then_some(was_deleted),
+                    &format!("deleted: {was_deleted}, stayed: {has_stayed:?}"),
+                )?;
                 said(server.delete("{t}new").await)?;
-                outcomes.push(was_deleted);
             }
-            require(outcomes == [false, true], "the coordinators died elsewhere than they should")
+            Ok(())
         });
     }
 }
@@ -67,7 +80,8 @@ fn expired_keys_take_no_room_from_a_transaction() {
     play_with_large_buckets(async |pool, server| {
         fill_tag(&server, TAG_KEYS_MAX, Expiry::After(ms(100))).await?;
         pool.world.sleep(ms(1000)).await;
-        said(add_across_tags(&server).await)
+        said(add_across_tags(&server).await)?;
+        require(new_key_has_stayed(&server).await? == Some(true), "the tag has overflowed")
     });
 }
 

@@ -194,3 +194,55 @@ fn restore_amid_transactions(command: bool) {
         Ok(())
     });
 }
+
+/// Each of three servers has learnt that the key has left its tag's bucket, and makes one kind of call after the restore.
+#[test]
+fn a_key_is_back_in_its_tags_bucket_after_a_restore() {
+    play_with_restores(3, async |pool, server| {
+        said(server.put("{t}seat", "1").await)?;
+        pool.world.sleep(ms(100)).await;
+        let (images, mut servers) = (copy(pool), Vec::new());
+        for _ in 0..3 {
+            let config = client::Config { tag_keys_max: 1, ..pool.recipe.client.clone() };
+            let server = Server::connect(pool.operator(), &pool.addresses(), config).await;
+            let server = server.map_err(|error| error.to_string())?;
+            said(server.put("{t}other", "").await)?;
+            said(server.delete("{t}seat").await)?;
+            said(server.put("{t}seat", "2").await)?;
+            servers.push(server);
+        }
+        restore(pool, &images).await?;
+        let seat = |update: &mut Update| update.version("{t}seat").is_some();
+        let found = [
+            said(servers[0].get("{t}seat").await)?.is_some(),
+            said(servers[1].update(["{t}seat", "{t}other"], seat).await)?,
+            said(servers[2].delete("{t}seat").await)?,
+        ];
+        require(found == [true; 3], &format!("who has found it: {found:?}"))
+    });
+}
+
+/// The seat leaves a bucket that has counted much further than its own, and each restore brings it back.
+#[test]
+fn versions_go_on_rising_when_a_restore_undoes_an_overflow() {
+    play_with_restores(6, async |pool, server| {
+        let config = client::Config { tag_keys_max: 1, ..pool.recipe.client.clone() };
+        let strict = Server::connect(pool.operator(), &pool.addresses(), config).await;
+        let (strict, mut versions) = (strict.map_err(|error| error.to_string())?, Vec::new());
+        let images = copy(pool);
+        for _ in 0..3 {
+            for _ in 0..20 {
+                said(server.put("{t}seat", "").await)?;
+                versions.extend(said(server.get("{t}seat").await)?.map(|item| item.version));
+            }
+            said(strict.put("{t}other", "").await)?;
+            for _ in 0..3 {
+                said(server.delete("{t}seat").await)?;
+                versions.extend(said(server.put_if("{t}seat", "", Expiry::Never, Condition::Absent).await)?);
+            }
+            restore(pool, &images).await?;
+        }
+        let have_risen = versions.len() == 69 && versions.is_sorted_by(|one, next| one < next);
+        require(have_risen, &format!("the seat has had {versions:?}"))
+    });
+}

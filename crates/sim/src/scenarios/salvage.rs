@@ -35,13 +35,18 @@ pub(super) fn spoil_value(pool: &Pool, model: &ModelBox, bucket: Bucket, key: Ke
 }
 
 /// The boxes of a bucket's primary and of its followers.
-async fn boxes_of(pool: &Pool, caller: &Caller, bucket: Bucket) -> [Rc<ModelBox>; 3] {
+pub async fn boxes_of(pool: &Pool, caller: &Caller, bucket: Bucket) -> [Rc<ModelBox>; 3] {
     let (primary, [first, second]) = roles(caller, bucket).await;
     [primary, first, second].map(|replica| box_of(pool, bucket, replica))
 }
 
 /// Runs `calls` while the caller cannot reach `lagging`. What it has sent there never arrives.
-async fn without<T>(pool: &Pool, caller: &Caller, lagging: &ModelBox, calls: impl Future<Output = T>) -> T {
+pub async fn without<T>(
+    pool: &Pool,
+    caller: &Caller,
+    lagging: &ModelBox,
+    calls: impl Future<Output = T>,
+) -> T {
     pool.network.cut(Some(caller.process.clone()), Some(lagging.process()), pool.world.now() + ms(2000));
     let outcome = calls.await;
     pool.anatomy(lagging).revoke_servers();

@@ -148,6 +148,22 @@ fn the_time_of_a_key_rises_across_a_doubling() {
 }
 
 #[test]
+fn the_time_of_a_key_rises_when_it_leaves_its_tags_bucket() {
+    let adjust = |recipe: &mut Recipe| {
+        with_time_to_spare(recipe);
+        (recipe.client.tag_keys_max, recipe.geometry.buckets_per_partition) = (1, 64);
+    };
+    play_on(adjust, async |pool, _| {
+        let [fast, slow] = &servers(pool, [80, -80]).await?[..] else { unreachable!() };
+        slow.put("{a}1", "x").await.map_err(|error| error.to_string())?;
+        let before = time_on(fast, "{a}2").await?;
+        slow.put("{a}2", "x").await.map_err(|error| error.to_string())?;
+        require(slow.now().is_ok_and(|now| now < before), "the slow clock has caught up")?;
+        require(time_on(slow, "{a}2").await? > before, "its own bucket has forgotten the time")
+    });
+}
+
+#[test]
 fn a_fast_clock_expires_no_key_for_a_slow_one() {
     play_on(with_time_to_spare, async |pool, _| {
         let [fast, slow] = &servers(pool, [80, -80]).await?[..] else { unreachable!() };

@@ -65,18 +65,24 @@ fn what_is_too_large_is_refused_and_changes_nothing() {
     let pool = start_patient(&["--box-size", "256M"]);
     let mut wire = connect(&pool);
     wire.expect(&format!("MSET{} => -ERR an update names from 1 to 4096 keys...", names(4097, " v")));
-    for number in 0..255 {
-        wire.expect(&format!("SET {{full}}{number} v => +OK"));
-    }
-    wire.expect(
-        "MSET a 1 {full}x 1 {full}y 1 z 1 => -ERR a {tag} holds at most 256 keys... \n DBSIZE => :255",
-    );
+    wire.expect("DBSIZE => :0");
     for number in 0..17 {
         wire.expect(&format!("SETRANGE key{number} 999999 v => :1000000"));
     }
     wire.expect(&format!("MGET{} => -ERR an update across tags reads at most 16 MiB...", names(17, "")));
     // A delete reads no values.
-    wire.expect(&format!("DEL{} => :17 \n MSET a 1 {{full}}x 1 => +OK", names(17, "")));
+    wire.expect(&format!("DEL{} => :17", names(17, "")));
+
+    // The limit of one tag refuses the writes to the others too.
+    wire.expect(&format!("MSET{} => +OK", names(17, "{full} v")));
+    (0..16).for_each(|number| wire.expect(&format!("SETRANGE key{number}{{full}} 999999 v => :1000000")));
+    wire.expect(&format!(
+        "MSET a 1 key16{{full}} {} z 1 => -ERR the keys that a {{tag}} had before it overflowed...
+         DBSIZE => :17
+         GET key16{{full}} => $1 v
+         MSET a 1 {{full}}x 1 => +OK",
+        "v".repeat(1_000_000)
+    ));
     await_tidy(&pool);
 }
 

@@ -36,6 +36,9 @@ async function drain(name, connection) {
 async function main(port) {
   const connection = { host: "127.0.0.1", port };
   await drain("plain", connection);
+  // This tag overflows while its jobs are added.
+  const Redis = require("ioredis");
+  await new Redis(port).mset(Array.from({ length: 250 }, (_, index) => [`{tagged}${index}`, ""]).flat());
   await drain("{tagged}", connection);
   console.log("done");
   process.exit(0);
