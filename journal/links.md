@@ -35,6 +35,20 @@ A write whose messages were not confirmed first answered `UNKNOWN`. That lost th
 or after a gap of the follower's own, closes its subscribers. A link that the other end has closed is taken for the end of a process, and closes nobody. So the death of a machine does close subscribers.
 Not covered: a subscriber that comes while the source is already cut off, and a link that is reset as its source is cut off. Both are closed when the source is back. Refusing such a source's writes would end the first, but cost keys whose boxes are in reach.
 
+### No later message
+
+A check of the promises saw a subscriber get later messages after one that it had missed, before it was closed. Closing is not enough, for a follower learns of a loss only some beats after the source has gone on without it.
+Three holes were found by reading: a source that cannot be dialled published before its card said so; a gateway that came and went during a follower's pause left no trace in the mesh; and a source that was cut off went on committing writes with messages.
+
+| cure | cost | |
+|---|---|---|
+| The source strikes a follower out on the boxes, and the follower reads its mark before each batch. | A round trip for each batch, and swaps on a majority in the roster. It needs no clock. | not built |
+| Every gap in a follower's beats closes its subscribers. | Each stall of 0.6 s closes all. It does not cover a source that cannot be dialled. | not built |
+| A follower hands messages out only while its last beat is recent and no source may owe it any. Sources wait twice as long as that takes to show. | Nothing in calm. It counts on monotonic clocks that run. | chosen |
+
+A gateway that has come and gone leaves a pulse on the boxes that never beats, so the roster can tell. And a write with messages is now refused before its commit if they could not be sent.
+So with events on, a gateway that reaches under half of the panel refuses writes to keys that it could reach. That reverses the choice above, for a right answer beats an answer.
+
 ### The panel
 
 Gateways that each used the first three boxes in their reach could share none. Most of the first three would let two boxes stop all messages of a large pool, and all boxes would cost each gateway a table for each box at each beat.

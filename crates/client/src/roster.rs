@@ -98,6 +98,8 @@ pub struct Roster<C> {
     places: BTreeMap<BoxId, usize>,
     beats_without_place: u32,
     has_read_most: bool,
+    /// When it last found its own pulse gone from a box.
+    displaced_at: Time,
     /// As each box has last shown them, and when.
     pulses: BTreeMap<BoxId, (Time, Vec<Pulse>)>,
     peers: BTreeMap<u64, Peer<C>>,
@@ -119,6 +121,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
             places,
             beats_without_place: 0,
             has_read_most: false,
+            displaced_at: Time::ZERO,
             pulses,
             peers,
         }
@@ -162,7 +165,13 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         let mut chosen = BTreeMap::new();
         for (lease, pulses) in tables {
             let Some(place) = self.choose_place(lease.box_id, &pulses, now) else { break };
-            self.places.insert(lease.box_id, place);
+            if self
+                .places
+                .insert(lease.box_id, place)
+                .is_some_and(|own| pulses.get(own).is_none_or(|it| it.id != self.own.id))
+            {
+                self.displaced_at = now;
+            }
             self.beats_without_place = 0;
             chosen.insert(lease.box_id, place);
         }
@@ -201,15 +210,16 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         self.beats_without_place > 2 * BEATS_UNTIL_DEAD
     }
 
+    /// When it last found that a gateway may have come and gone unseen. That leaves a pulse which never beats, unless the
+    /// box has forgotten all pulses since.
+    pub fn stranger_traced_at(&self) -> Time {
+        let strangers = self.peers.values().filter(|peer| peer.card.is_none());
+        strangers.map(|peer| peer.met_at).fold(self.displaced_at, Time::max)
+    }
+
     /// Whether its last beat has shared a box with those of all other gateways for which this holds.
     pub fn meets_all(&self) -> bool {
         self.has_read_most && !self.is_shut_out()
-    }
-
-    /// How many partitions this server cannot serve, as it reaches too few of their boxes or of those boxes' witnesses.
-    pub fn partitions_out_of_reach(&self) -> u32 {
-        let era = self.server.node().era();
-        era.map.partitions.iter().filter(|it| is_out_of_reach(&era, it)).count() as u32
     }
 
     /// The outputs of those that end in time, the quickest first.
@@ -273,12 +283,11 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
 }
 
 impl Server {
-    /// Whether it can serve some keys, and not others.
+    /// How many partitions it cannot serve, as it reaches too few of their boxes or of those boxes' witnesses.
     #[doc(hidden)]
-    pub fn is_partly_out_of_reach(&self) -> bool {
+    pub fn partitions_out_of_reach(&self) -> u32 {
         let era = self.node().era();
-        let count = era.map.partitions.iter().filter(|it| is_out_of_reach(&era, it)).count();
-        (1..era.map.partitions.len()).contains(&count)
+        era.map.partitions.iter().filter(|it| is_out_of_reach(&era, it)).count() as u32
     }
 
     /// Whether a call on `key` would only wait, as far as is known.

@@ -60,6 +60,11 @@ pub async fn run(
             Box::pin(config::for_whole_pool(session, &request.words)).await
         }
         Action::Local(run) => {
+            if name.ends_with("unsubscribe") && session.subscription.is_some() {
+                // It first hands out the messages that wait.
+                let worker = &session.store.worker;
+                worker.host.timeout(worker.timeout, worker.shared.mesh.until_sure(&*worker.host)).await;
+            }
             local::check_guess(session, name, &request.words).await?;
             run(session, &request.words)
         }

@@ -65,7 +65,7 @@ impl Form {
             Form::ByKey => ([KEYSPACE, key].concat(), Bytes::copy_from_slice(event.as_bytes())),
             Form::ByEvent => ([KEYEVENT, event.as_bytes()].concat(), key.clone()),
         };
-        Message { channel: channel.into(), payload, ..Message::default() }
+        Message { channel: channel.into(), payload, is_event: true, ..Message::default() }
     }
 
     /// The key of an event, and its form.

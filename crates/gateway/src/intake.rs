@@ -189,7 +189,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 
     /// No command is waiting.
     pub fn note_idle(&mut self) {
-        (self.wanted_bytes, self.busy_since) = (0, None);
+        (self.wanted_bytes, self.busy_since, self.habits.changes_replies) = (0, None, false);
         let received_bytes = self.input.received_bytes;
         self.note_caught_up();
         if received_bytes > self.lulls[1].received_bytes && self.latecomers.is_none() {

@@ -62,6 +62,8 @@ pub struct Habits {
     has_ended_pipe: bool,
     /// Its last WATCH has not been followed by an EXEC, or by anything else that ends it.
     pub is_watching: bool,
+    /// A CLIENT REPLY has come since every command was last answered.
+    pub changes_replies: bool,
     /// Its last command takes a cursor.
     is_scanning: bool,
     is_in_cluster: bool,
@@ -77,6 +79,7 @@ impl Habits {
             is_gateway_patient,
             has_ended_pipe: false,
             is_watching: false,
+            changes_replies: false,
             is_scanning: false,
             is_in_cluster,
             timeout,
@@ -100,6 +103,7 @@ impl Habits {
             [client, patient, switch] if is(client, "client") && is(patient, "patient") => {
                 self.asks_for_patience = parse_switch(switch).unwrap_or(self.asks_for_patience);
             }
+            [client, reply, _] if is(client, "client") && is(reply, "reply") => self.changes_replies = true,
             [reset] if is(reset, "reset") => self.asks_for_patience = self.is_gateway_patient,
             _ => {}
         }
@@ -142,6 +146,13 @@ impl Habits {
     /// Whether its send may stay blocked for as long as its commands run.
     pub fn sends_patiently(&self) -> bool {
         self.asks_for_patience && !matches!(self.library, Library::RedisPy | Library::Ruby)
+    }
+}
+
+impl Habits {
+    /// Celery's worker ends at any error of redis-py but those of a lost connection, among which that counts `LOADING`.
+    pub fn needs_loading_in_outage(&self) -> bool {
+        self.library == Library::RedisPy && !self.is_in_cluster
     }
 }
 

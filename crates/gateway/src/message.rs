@@ -13,6 +13,8 @@ pub struct Message {
     pub channel: Bytes,
     #[serde(with = "whole")]
     pub payload: Bytes,
+    /// It is a keyspace event.
+    pub is_event: bool,
     /// If present, this is the event of a key's expiry, which is not due yet. It tells what a writer has done to that key.
     pub on_expiry: Option<Box<LifeChange>>,
 }

@@ -20,9 +20,10 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
         // It takes no new connections, so the others must take its hash slots, however long its own clients keep it.
         member.take_if(|_| shared.is_stopping());
         // While only some keys are out, they may be so for all gateways. A balancer must not drop them all.
-        let serves_some = roster.partitions_out_of_reach() < server.node().geometry.partitions;
+        let (began_at, partitions_out) = (host.now(), server.partitions_out_of_reach());
+        let serves_some = partitions_out < server.node().geometry.partitions;
         shared.meters.ready.set((serves_some && !shared.is_stopping()).into());
-        let in_cluster = member.as_mut().map(|member| member.next_card(roster.partitions_out_of_reach()));
+        let in_cluster = member.as_mut().map(|member| member.next_card(partitions_out));
         let others = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
         if let Some(member) = &mut member {
             member.follow(
@@ -30,7 +31,14 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
             );
         }
         let peers = others.map(|cards| cards.into_iter().map(peer).collect());
-        shared.mesh.beat(host.now(), peers.filter(|_| roster.meets_all()));
+        if let Some(cluster) = &shared.cluster {
+            shared.mesh.follow_map(cluster.map());
+        }
+        shared.mesh.beat(
+            began_at..host.now(),
+            peers.filter(|_| roster.meets_all()),
+            roster.stranger_traced_at(),
+        );
         if !std::mem::replace(&mut was_shut_out, roster.is_shut_out()) && was_shut_out {
             tracing::error!(
                 "the pool has as many gateways as it can, so no other sends clients or messages to this one; stop one of them"

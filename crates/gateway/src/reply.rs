@@ -136,6 +136,12 @@ impl Reply {
         Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
     }
 
+    /// The same refusal, behind the word with which Redis says that it is starting.
+    pub fn as_loading(&self) -> Reply {
+        let Reply::Error(text) = self else { return self.clone() };
+        Reply::error(format!("LOADING {text}"))
+    }
+
     /// The same reply of one command, with no [`Listing`] in it.
     pub fn whole(self) -> Reply {
         match self {

@@ -11,6 +11,28 @@ use crate::reply::Protocol;
 use crate::shared::Shared;
 use crate::store::Store;
 
+/// What CLIENT REPLY has asked for.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Muting {
+    #[default]
+    Nothing,
+    /// So many replies are left out.
+    Next(u8),
+    All,
+}
+
+impl Muting {
+    /// Whether the next reply is left out.
+    #[inline]
+    pub fn takes_reply(&mut self) -> bool {
+        let before = *self;
+        if let Muting::Next(count) = before {
+            *self = if count > 1 { Muting::Next(count - 1) } else { Muting::Nothing };
+        }
+        before != Muting::Nothing
+    }
+}
+
 pub struct Session {
     pub store: Store,
     registration: Registration,
@@ -20,6 +42,7 @@ pub struct Session {
     /// Its next password is the one that the lobby has checked.
     pub is_from_lobby: bool,
     pub quitting: bool,
+    pub muting: Muting,
     pub known_map: KnownMap,
     /// Present while it has subscribed to something.
     pub subscription: Option<Box<Subscription>>,
@@ -40,6 +63,7 @@ impl Session {
             registration,
             protocol: Protocol::default(),
             quitting: false,
+            muting: Muting::Nothing,
             subscription: None,
             has_unconfirmed_subscriptions: false,
         }
@@ -68,6 +92,6 @@ impl Session {
         self.authenticated = self.shared().password.is_none();
         self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
-        self.subscription = None;
+        (self.subscription, self.muting) = (None, Muting::Nothing);
     }
 }

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
+use super::hashes;
 use crate::draft::{Draft, Effect};
+use crate::reply::{Answer, Reply};
 use crate::words::{lowercase, parse_integer};
 
 /// The letter of each type's class.
@@ -10,7 +12,7 @@ const GENERIC: char = 'g';
 const STRING: char = '$';
 
 /// `effects` are those on the keys that the command has changed, in the order in which it names them.
-pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], effects: &[Effect]) {
+pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], answer: &Answer, effects: &[Effect]) {
     for effect in effects {
         draft.send_deadline(effect);
         if !effect.before.is_present && effect.after.is_present {
@@ -23,17 +25,47 @@ pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], effects: &[Effect
         draft.send_event('l', if is_right { "rpush" } else { "lpush" }, &words[2]);
     }
     for effect @ Effect { key, before, after } in effects {
-        let own = own_event(command, words, effect);
+        let mut own = own_event(command, words, effect);
+        if let Some(events) = events_of_fields(draft, command, words, answer) {
+            events.iter().for_each(|event| draft.send_event('h', event, key));
+            own = None;
+        }
         if let Some((class, event)) = &own {
             draft.send_event(*class, event, key);
         }
-        let may_set_deadline = own.is_none_or(|(_, event)| event == "set");
+        let may_set_deadline = own.map_or(!command.starts_with('h'), |(_, event)| event == "set");
         if !after.is_present && before.is_present && !command.starts_with("rename") {
             draft.send_event(GENERIC, "del", key);
         } else if may_set_deadline && after.deadline_ms.is_some() && after.deadline_ms != before.deadline_ms {
             draft.send_event(GENERIC, "expire", key);
         }
     }
+}
+
+/// Those of a command that may give fields a deadline. One that has passed deletes them, as in Redis.
+fn events_of_fields(
+    draft: &mut Draft,
+    command: &str,
+    words: &[Bytes],
+    answer: &Answer,
+) -> Option<&'static [&'static str]> {
+    if matches!(command, "hexpire" | "hpexpire" | "hexpireat" | "hpexpireat") {
+        let has_deleted = matches!(answer, Ok(Reply::Array(each)) if each.contains(&Reply::Integer(2)));
+        return Some(if has_deleted { &["hdel"] } else { &["hexpire"] });
+    }
+    let sets = matches!(command, "hsetex" | "hgetex").then_some(command == "hsetex")?;
+    let place = 2 + words[2..].iter().position(|word| word.eq_ignore_ascii_case(b"fields"))?;
+    let fields = Vec::from_iter(words.get(place + 2..)?.iter().step_by(1 + usize::from(sets)).cloned());
+    let deadlines = hashes::read(draft, &words[1], |hash| hash.deadlines(&fields)).ok()?;
+    let keeps = words[2..place].iter().any(|word| word.eq_ignore_ascii_case(b"keepttl"));
+    Some(match (sets, deadlines.into_iter().flatten().next()) {
+        (true, None) => &["hset", "hdel"],
+        (true, Some(Some(_))) if !keeps => &["hset", "hexpire"],
+        (true, Some(_)) => &["hset"],
+        (false, None) => &["hdel"],
+        (false, Some(Some(_))) => &["hexpire"],
+        (false, Some(None)) => &["hpersist"],
+    })
 }
 
 /// The class and the name of the event that comes before a `del` or an `expire`.
@@ -67,7 +99,7 @@ fn own_event(command: &str, words: &[Bytes], Effect { key, after, .. }: &Effect)
         "sort" => ('l', "sortstore"),
         "smove" => ('s', if is_first { "srem" } else { "sadd" }),
         "hmset" | "hsetnx" => ('h', "hset"),
-        "hpexpire" | "hexpireat" | "hpexpireat" => ('h', "hexpire"),
+        "hgetdel" => ('h', "hdel"),
         "zadd"
             if words[2..]
                 .iter()

@@ -17,6 +17,8 @@ pub fn check_supported(Request { command, words, .. }: &Request) -> Result<(), R
         ("client", b"list", b"type" | b"id") | ("command", b"list", b"filterby") => {
             Err(Reply::fixed_error("ERR this gateway's lists have no filters"))
         }
+        // It would leave a hole in the reply to EXEC.
+        ("client", b"reply", _) => Err(Reply::fixed_error("ERR Command not allowed inside a transaction")),
         ("client", b"tracking", b"on") => Err(inspect::NO_TRACKING),
         ("client" | "hello", ..) => {
             let mut names = words.windows(2).filter(|pair| pair[0].eq_ignore_ascii_case(b"setname"));

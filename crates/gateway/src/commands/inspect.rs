@@ -10,7 +10,7 @@ use super::subcommand::bad_subcommand;
 use crate::activity::{Client, SlowCommand};
 use crate::library::parse_switch;
 use crate::reply::{Answer, Reply, integer};
-use crate::session::Session;
+use crate::session::{Muting, Session};
 use crate::waiters::Unblock;
 use crate::words::lowercase;
 
@@ -34,6 +34,16 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             own.set_name(client_name(name)?);
             Ok(Reply::OK)
         }
+        (b"reply", [mode]) => {
+            session.muting = match &lowercase(mode)[..] {
+                b"on" => Muting::Nothing,
+                // Its own reply is left out too.
+                b"skip" if session.muting != Muting::All => Muting::Next(2),
+                b"skip" | b"off" => Muting::All,
+                _ => return Err(Reply::SYNTAX),
+            };
+            Ok(Reply::OK)
+        }
         (b"kill", filters @ [_, ..]) => kill(session, filters),
         (b"tracking", [switch]) if switch.eq_ignore_ascii_case(b"off") => Ok(Reply::OK),
         (b"tracking", [_, ..]) => Err(NO_TRACKING),
@@ -55,7 +65,7 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             &words[1],
             &[
                 "id", "getname", "setname", "setinfo", "patient", "info", "list", "unblock", "kill",
-                "tracking",
+                "tracking", "reply",
             ],
         )),
     }

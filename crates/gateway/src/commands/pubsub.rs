@@ -26,7 +26,7 @@ const UNLINKED: Reply = Reply::fixed_error(
 fn message(words: &[Bytes]) -> Result<Message, Reply> {
     let is_sharded = words[0].eq_ignore_ascii_case(b"spublish");
     let message =
-        Message { is_sharded, channel: words[1].clone(), payload: words[2].clone(), on_expiry: None };
+        Message { is_sharded, channel: words[1].clone(), payload: words[2].clone(), ..Message::default() };
     if message.channel.len() <= CHANNEL_BYTES_MAX { Ok(message) } else { Err(TOO_LONG) }
 }
 
@@ -39,14 +39,7 @@ pub fn publish_on_commit(draft: &mut Draft, words: &[Bytes]) -> Answer {
 pub async fn publish(store: &Store, commands: impl Iterator<Item = &[Bytes]>) -> Vec<Reply> {
     let parsed = Vec::from_iter(commands.map(message));
     let messages = Vec::from_iter(parsed.iter().flatten().cloned());
-    let worker = &store.worker;
-    let counts = match store.check_writable().await {
-        Ok(()) => {
-            worker.shared.mesh.publish(&*worker.host, &messages).await.map_err(|error| store.fail(error))
-        }
-        Err(refusal) => Err(refusal),
-    };
-    let mut counts = counts.map(Vec::into_iter);
+    let mut counts = store.publish(&messages).await.map(Vec::into_iter);
     let mut next_count = |_| match &mut counts {
         Ok(counts) => Reply::Integer(counts.next().expect("each message has a count") as i64),
         Err(error) => error.clone(),
@@ -102,7 +95,13 @@ pub fn unsubscribe(session: &mut Session, words: &[Bytes], kind: Kind) -> Answer
     }
     session.has_unconfirmed_subscriptions |= session.subscription.is_some();
     // A client expects no message after this reply, so those that it has been counted for come first.
-    let Ok(mut replies) = session.mailbox().map_or(Ok(Vec::new()), |mailbox| mailbox.take(usize::MAX)) else {
+    let mut is_sure = true;
+    let ask = || {
+        is_sure = session.shared().mesh.is_sure(session.store.worker.host.now());
+        is_sure
+    };
+    let taken = session.mailbox().map_or(Ok(Vec::new()), |mailbox| mailbox.take(usize::MAX, ask));
+    let Some(mut replies) = taken.ok().filter(|_| is_sure) else {
         session.quitting = true;
         return Ok(Reply::Several(Vec::new()));
     };

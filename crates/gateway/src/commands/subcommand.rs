@@ -27,6 +27,7 @@ const ARITIES: &[(&str, &[(&str, i64)])] = &[
             ("list", -2),
             ("unblock", -3),
             ("kill", -3),
+            ("reply", 3),
             ("tracking", -3),
         ],
     ),

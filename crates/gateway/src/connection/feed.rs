@@ -1,5 +1,6 @@
 //! What a connection writes without a turn having ended: a subscriber's messages.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tokio::io::AsyncWrite;
@@ -9,21 +10,27 @@ use crate::output::{Output, WRITE_BYTES};
 use crate::reply::Protocol;
 use crate::session::Session;
 use crate::store::Access;
+use crate::worker::Worker;
 
 /// A session's mailbox, if it has one.
-pub struct Feed(Option<(Arc<Mailbox>, Protocol)>);
+pub struct Feed(Option<(Arc<Mailbox>, Protocol, Rc<Worker>)>);
 
 impl Feed {
     #[inline]
     pub fn of(session: &Session) -> Feed {
-        Feed(session.mailbox().map(|mailbox| (mailbox.clone(), session.protocol)))
+        Feed(
+            session
+                .mailbox()
+                .map(|mailbox| (mailbox.clone(), session.protocol, session.store.worker.clone())),
+        )
     }
 
     /// Moves messages to `output` until that has enough for one write. Fails if the subscriber has missed one.
     #[inline]
     pub fn fill(&self, output: &mut Output<impl AsyncWrite + Unpin>) -> Result<(), Gap> {
-        let Some((mailbox, protocol)) = &self.0 else { return Ok(()) };
-        for message in mailbox.take(WRITE_BYTES.saturating_sub(output.unsent_bytes()))? {
+        let Some((mailbox, protocol, worker)) = &self.0 else { return Ok(()) };
+        let is_sure = || worker.shared.mesh.is_sure(worker.host.now());
+        for message in mailbox.take(WRITE_BYTES.saturating_sub(output.unsent_bytes()), is_sure)? {
             output.push(message, *protocol, Access::Read, true);
         }
         Ok(())
@@ -31,9 +38,12 @@ impl Feed {
 
     /// Waits until there is reason to [fill](Feed::fill) an output that has `unsent_bytes`. Safe to cancel.
     pub async fn news(&self, unsent_bytes: usize) {
-        match &self.0 {
-            Some((mailbox, _)) => mailbox.news(unsent_bytes < WRITE_BYTES).await,
-            None => std::future::pending().await,
+        let Some((mailbox, _, worker)) = &self.0 else { return std::future::pending().await };
+        mailbox.news(unsent_bytes < WRITE_BYTES).await;
+        tokio::select! {
+            biased;
+            () = worker.shared.mesh.until_sure(&*worker.host) => {}
+            () = mailbox.news(false) => {}
         }
     }
 

@@ -7,6 +7,7 @@
 //! has not begun**: every wait also writes, and every end goes through [`ending`].
 
 mod admission;
+mod answers;
 mod ending;
 mod feed;
 mod memory;
@@ -22,12 +23,12 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::admission::Admission;
+use self::answers::Turn;
 use self::ending::Stop;
 use self::feed::Feed;
 use self::pause::REFILL_TIME;
-use crate::activity::Finished;
 use crate::budget::RESERVE_BYTES;
-use crate::cluster::{CLUSTER_DOWN, Redirector};
+use crate::cluster::Redirector;
 use crate::commands::Request;
 use crate::door;
 use crate::input::{Input, PARSE_BYTES_MAX};
@@ -36,7 +37,7 @@ use crate::output::{Output, WRITE_BYTES};
 use crate::pipeline::{Pipeline, TOO_FAR_AHEAD};
 use crate::reply::Reply;
 use crate::session::Session;
-use crate::store::{Access, Store};
+use crate::store::Store;
 use crate::task::until;
 
 /// Replies are sent once there are `WRITE_BYTES`, or the pipeline is empty, or they have waited this long.
@@ -275,41 +276,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             replies = self.pipeline.turn(&mut self.session) => replies,
             never = write_when_due => never,
         };
-        let is_memory_ample = worker.budget.is_ample();
-        let store = &self.session.store;
-        self.now = store.worker.now();
-        store.caller.wait().note_reply(self.now);
+        let began_at = std::mem::replace(&mut self.now, worker.now());
+        self.session.store.caller.wait().note_reply(self.now);
         self.waited_for_room = Duration::ZERO;
-        // If this is sent again, nothing is applied twice.
-        let is_alone = is_last
-            && self.intake.backlog.is_empty()
-            && self.intake.input.is_between_requests()
-            && !self.intake.may_pipeline_have_written();
-        for done in replies {
-            // Clients send a blocking command again when its connection closes. An error would end many a worker.
-            if may_block && done.reply == Reply::STOPPING && !self.intake.may_pipeline_have_written() {
-                self.session.quitting = true;
-                continue;
-            }
-            self.intake.has_written |= store.turn_wrote.get() && !done.reply.is_unavailable();
-            let took = self.now - done.arrived_at.max(task.unblocked_at.get());
-            let client = self.session.client();
-            let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };
-            store.worker.recorder.record(&store.worker.shared.activity, &*store.worker.host, finished);
-            store.worker.meters.record(done.writes, took, &done.reply);
-            let access =
-                if done.writes.unwrap_or(store.turn_wrote.get()) { Access::Write } else { Access::Read };
-            let mut reply = self.redirector.reword(done.reply);
-            if is_alone && access == Access::Read && matches!(reply, Reply::Error(_)) {
-                let habits = &self.intake.habits;
-                let is_refused = reply.is_unavailable() || reply == CLUSTER_DOWN;
-                self.session.quitting |= is_refused && habits.must_reconnect_after_refusal();
-                if reply.is_unavailable() && habits.needs_cluster_down() {
-                    reply = reply.as_cluster_down();
-                }
-            }
-            self.output.push(reply, self.session.protocol, access, is_memory_ample);
-        }
+        self.answer(replies, Turn { is_last, may_block, began_at });
+        let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {
             store.caller.wait().note_hold_up(self.now + REFILL_TIME);

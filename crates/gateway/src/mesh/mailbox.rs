@@ -119,10 +119,14 @@ impl Mailbox {
         self.contents().gap.map_or(Ok(()), Err)
     }
 
-    /// The oldest messages, until they have `room_bytes`.
-    pub fn take(&self, room_bytes: usize) -> Result<Vec<Reply>, Gap> {
+    /// The oldest messages, until they have `room_bytes`. There are none unless the gateway `is_sure`, which is asked
+    /// after they have come.
+    pub fn take(&self, room_bytes: usize, is_sure: impl FnOnce() -> bool) -> Result<Vec<Reply>, Gap> {
         let mut contents = self.contents();
         contents.gap.map_or(Ok(()), Err)?;
+        if contents.letters.is_empty() || !is_sure() {
+            return Ok(Vec::new());
+        }
         let (mut letters, lag_before_bytes) = (Vec::new(), contents.lag_bytes);
         while lag_before_bytes - contents.lag_bytes < room_bytes
             && let Some(letter) = contents.letters.pop_front()

@@ -4,14 +4,18 @@
 //! all others, its **sources**, and tells them what its clients listen to. A source sends each follower what that wants.
 //! So a message takes one hop, and a gateway that comes or goes moves nothing.
 //!
-//! **A subscriber gets each message whose PUBLISH began after its SUBSCRIBE was answered, and succeeded. Or it is closed.**
+//! **A subscriber gets each message whose PUBLISH began after its SUBSCRIBE was answered, and succeeded. Or it gets no
+//! later one, and is closed.**
 //!
 //! - SUBSCRIBE is answered once all sources have acknowledged it, and PUBLISH once all followers that want it have.
-//! - A source counts its messages, and begins each link with the count. If that is more than the follower can account
-//!   for, it closes its subscribers. It also does if it has no link for long to a source that shows a card and has published.
-//! - A source that cannot show its card is taken for dead, and so refuses PUBLISH.
-//! - A write that has been committed is answered in any case, and so may be a PUBLISH whose follower is taken for dead.
-//!   So a follower also closes its subscribers if a source is gone after a silence of their link, or a gap of its own.
+//! - A source answers without a follower only if that shows no card, or has been without a link for twice the
+//!   **patience**, while the source's own card has said that it publishes. One that cannot show its card is taken for dead.
+//!   So it refuses PUBLISH, and every write that has messages.
+//! - A follower hands messages out only while it is **sure** that no source has done so. It is not once its last beat
+//!   is old, or a source has been unheard for long. Messages then wait in their mailboxes.
+//! - It is sure again when each source has answered on their link. A source counts its messages, and begins each link with
+//!   the count. If that is more than the follower can account for, it closes its subscribers. It also does if a source
+//!   that may owe it messages stays unheard or is gone, or if one has come and gone during a gap in its own beats.
 //!
 //! A source whose process ends thus closes nobody: what it had not sent, it had not answered either.
 
@@ -28,6 +32,7 @@ mod timers;
 mod topics;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,6 +48,7 @@ use self::outbox::Receipt;
 use self::state::State;
 pub use self::state::{Contact, Peer};
 pub use self::subscription::Subscription;
+use crate::cluster::SlotMap;
 use crate::events::Events;
 use crate::key_filter::KeyFilter;
 use crate::message::{Audience, Kind, Message};
@@ -55,8 +61,11 @@ const PATIENCE_BEATS_MIN: u32 = 9;
 /// The others take a gateway for dead only after a longer time without a beat.
 const BEAT_GAP_MAX: Duration = BEAT.saturating_mul(4);
 
-const NOT_JOINED: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot find the pool's other gateways; nothing was published, try again",
+pub const NOT_JOINED: Reply = Reply::fixed_error(
+    "UNAVAILABLE this gateway cannot find the pool's other gateways; nothing was published or changed, try again",
+);
+const CUT_OFF: Reply = Reply::fixed_error(
+    "UNKNOWN the write was applied, but this gateway has been cut off, and subscribers may lack its messages",
 );
 const UNCONFIRMED: Reply = Reply::fixed_error(
     "UNKNOWN the message was published, but a gateway with subscribers has not confirmed it",
@@ -69,8 +78,11 @@ pub struct Mesh {
     state: Mutex<State>,
     /// When its card was last shown.
     shown_at: Mutex<Time>,
+    /// Until then it may hand messages out. This is read under a mailbox's lock, so it cannot be the state's.
+    sure_until: Mutex<Time>,
     /// The deadline of a command.
     timeout: Duration,
+    patience: Duration,
     /// These two are the state's, and spare writers its lock.
     awaited_elsewhere: Arc<KeyFilter>,
     events: AtomicU16,
@@ -90,6 +102,8 @@ impl Mesh {
             awaited_elsewhere: state.awaited_elsewhere.clone(),
             state: Mutex::new(state),
             shown_at: Mutex::default(),
+            sure_until: Mutex::default(),
+            patience: BEAT * patience_beats,
             timeout,
             events: events.0.into(),
             changed: Notify::new(),
@@ -109,20 +123,50 @@ impl Mesh {
         now <= *self.shown_at() + BEAT_GAP_MAX
     }
 
+    fn sure_until(&self) -> MutexGuard<'_, Time> {
+        self.sure_until.lock().expect("a panic ends the process")
+    }
+
+    /// Whether no message can be missing before those that have come by `now`.
+    pub fn is_sure(&self, now: Time) -> bool {
+        now < *self.sure_until()
+    }
+
+    /// Waits until it [is sure](Mesh::is_sure). Safe to cancel.
+    pub async fn until_sure(&self, host: &dyn Host) {
+        loop {
+            let changed = self.changed.notified();
+            if self.is_sure(host.now()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// In a cluster a keyspace event is handed out only where its key is served, for clients subscribe on every node.
+    pub fn follow_map(&self, map: Arc<SlotMap>) {
+        self.state().subscribers.map = Some(map);
+    }
+
     pub fn contact(&self) -> Contact {
         self.state().own.clone()
     }
 
-    /// `peers` is `None` if this gateway could not show its card, or read the others.
-    pub fn beat(&self, now: Time, peers: Option<Vec<Peer>>) {
-        let mut state = self.state();
-        if !self.is_shown(now) {
-            state.note_gap();
+    /// Comes after each beat of the roster, which has taken this `span`. See [`State::beat`] for the rest.
+    pub fn beat(&self, span: Range<Time>, peers: Option<Vec<Peer>>, stranger_traced_at: Time) {
+        let (mut state, is_shown) = (self.state(), peers.is_some());
+        if !self.is_shown(span.end) {
+            state.note_gap(*self.shown_at());
         }
-        if peers.is_some() {
-            *self.shown_at() = now;
+        state.beat(span.end, peers, stranger_traced_at);
+        if is_shown {
+            *self.shown_at() = span.end;
         }
-        state.beat(peers);
+        if !state.is_sure() {
+            *self.sure_until() = Time::ZERO;
+        } else if is_shown {
+            *self.sure_until() = span.start + BEAT_GAP_MAX;
+        }
         self.events.store(state.own.events.1.0, SeqCst);
         self.changed.notify_waiters();
         if state.own.follows {
@@ -201,15 +245,28 @@ impl Mesh {
         Ok(counts)
     }
 
-    /// Like [`Mesh::publish`], for a step that has been committed, and so is answered as done whatever becomes of them.
-    pub async fn publish_anyway(&self, host: &(dyn Host + 'static), messages: &[Message]) {
-        let deadline = host.now() + self.timeout;
-        if !self.state().is_blind() {
-            host.timeout(self.timeout, self.once_shown(host, |state| state.may_publish().then_some(())))
-                .await;
-        }
+    /// A step that has messages may commit only while this holds.
+    pub fn may_publish(&self) -> bool {
+        self.state().may_publish()
+    }
+
+    pub async fn until_it_may_publish(&self, host: &dyn Host) {
+        self.once_shown(host, |state| state.may_publish().then_some(())).await;
+    }
+
+    /// Like [`Mesh::publish`], for a step that has been committed. Its reply may hold what it has taken from a queue, so
+    /// this fails only if subscribers may never learn that they lack the messages.
+    pub async fn publish_committed(
+        &self,
+        host: &(dyn Host + 'static),
+        messages: &[Message],
+    ) -> Result<(), Reply> {
+        let has_joined = host.timeout(self.timeout, self.until_it_may_publish(host)).await.is_some();
         let (_, receipts) = self.state().publish(messages);
-        host.timeout(deadline.saturating_sub(host.now()), are_acknowledged(receipts)).await;
+        // By then a follower that does not hear this gateway is no longer sure.
+        let wait_max = self.timeout.max(self.patience * 3 / 2 + BEAT_GAP_MAX);
+        let is_acknowledged = host.timeout(wait_max, are_acknowledged(receipts)).await == Some(true);
+        if has_joined && (is_acknowledged || self.is_shown(host.now())) { Ok(()) } else { Err(CUT_OFF) }
     }
 
     /// The names that have subscribers on this gateway, or on any if the `whole_pool` is asked for.

@@ -65,6 +65,10 @@ pub struct Outbox {
 pub struct Receipt(watch::Receiver<u64>, u64);
 
 impl Receipt {
+    pub fn is_acknowledged(&self) -> bool {
+        *self.0.borrow() >= self.1
+    }
+
     /// Waits until they have been acted on, or the outbox is gone. Returns which.
     pub async fn acknowledged(mut self) -> bool {
         self.0.wait_for(|&acknowledged| acknowledged >= self.1).await.is_ok()

@@ -5,8 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fabric::Time;
 use serde::{Deserialize, Serialize};
 
+use super::BEAT;
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
@@ -33,6 +35,7 @@ pub struct Contact {
     pub shares_port: bool,
     /// It has had a subscriber or a blocked client, and so links to all others.
     pub follows: bool,
+    /// It has published, or is about to.
     pub has_published: bool,
     /// The pool's setting, after its edition. Each gateway takes the highest that it sees.
     pub events: (u64, Events),
@@ -66,8 +69,15 @@ struct Source {
     beats_unheard: u32,
     /// So many of its messages have come, or were not wanted.
     accounted_for: u64,
-    /// It may have answered for messages that have not come. Only its next link can tell.
+    /// By the last card that was read.
+    has_published: bool,
+    /// A frame has come since the last beat.
+    has_spoken: bool,
+    /// Until then it answers for no message that this gateway lacks, unless there is a gap.
+    waits_until: Option<Time>,
+    /// It may have answered for messages that have not come. Only its answer to the `probe` can show that it has not.
     may_owe: bool,
+    probe: Option<Receipt>,
 }
 
 /// Another gateway, as one that wants to hear from this one.
@@ -110,7 +120,12 @@ pub struct State {
     /// How many in a row have shown this gateway's card and read the others, or have failed to.
     beats_seeing: u32,
     beats_blind: u32,
-    /// Since its last gap in the roster, those who follow have had their time to link to it.
+    /// How many have shown that it publishes.
+    beats_announced: u32,
+    beaten_at: Time,
+    /// Its last beat before a gap, until it has seen all cards again.
+    gap_from: Option<Time>,
+    /// All who follow have linked to it, or have had the time to find that they cannot.
     has_joined: bool,
 }
 
@@ -134,8 +149,15 @@ impl State {
         own.chain(self.linked_followers().map(|follower| follower.count(message))).sum()
     }
 
-    pub fn may_publish(&self) -> bool {
+    /// To ask is to announce it.
+    pub fn may_publish(&mut self) -> bool {
+        self.own.has_published = true;
         self.has_joined
+    }
+
+    /// Whether, as of the last beat, no source can have answered for a message that the open subscribers lack.
+    pub fn is_sure(&self) -> bool {
+        self.has_seen_all() && !self.sources.values().any(|source| source.has_published && source.may_owe)
     }
 
     /// Whether it has been without the roster for so long that nothing should wait for that.
@@ -149,7 +171,7 @@ impl State {
             && !self.sources.values().any(|source| {
                 source.peer.is_some()
                     && !source.is_heard
-                    && (source.has_published() || source.beats_unheard < BEATS_TO_BE_SEEN)
+                    && (source.has_published || source.beats_unheard < BEATS_TO_BE_SEEN)
             })
     }
 
@@ -206,13 +228,17 @@ impl State {
     }
 
     /// The others may have taken this gateway for dead.
-    pub fn note_gap(&mut self) {
+    pub fn note_gap(&mut self, shown_at: Time) {
         (self.beats_seeing, self.has_joined) = (0, false);
-        self.sources.values_mut().for_each(|source| source.may_owe = self.own.follows);
+        self.gap_from.get_or_insert(shown_at);
+        self.sources
+            .values_mut()
+            .for_each(|source| (source.may_owe, source.probe) = (self.own.follows, None));
     }
 
-    /// `peers` is `None` if this gateway could not show its card, or read the others.
-    pub fn beat(&mut self, peers: Option<Vec<Peer>>) {
+    /// `peers` is `None` if this gateway could not show its card, or read the others. The last argument is the
+    /// [roster's](client::internal::Roster::stranger_traced_at).
+    pub fn beat(&mut self, now: Time, peers: Option<Vec<Peer>>, stranger_traced_at: Time) {
         self.beats_blind = self.beats_blind.saturating_add(1);
         if let Some(peers) = peers {
             (self.beats, self.beats_seeing, self.beats_blind) =
@@ -220,8 +246,14 @@ impl State {
             self.sources.values_mut().for_each(|source| source.peer = None);
             for peer in peers {
                 self.own.events = self.own.events.max(peer.contact.events);
-                let source = self.sources.entry(peer.contact.id).or_default();
-                source.peer = Some(peer);
+                let may_owe = self.own.follows && self.gap_from.is_some();
+                let source =
+                    self.sources.entry(peer.contact.id).or_insert(Source { may_owe, ..Source::default() });
+                (source.has_published, source.peer) = (peer.contact.has_published, Some(peer));
+            }
+            self.beats_announced = self.beats_announced.saturating_add(self.own.has_published.into());
+            if self.has_seen_all() && self.gap_from.take().is_some_and(|from| stranger_traced_at > from) {
+                self.subscribers.close_all();
             }
             if self.beats.is_multiple_of(AWAITED_BEATS) {
                 let idle = self.awaited.extract_if(|_, beat| *beat + AWAITED_BEATS < self.beats);
@@ -230,18 +262,33 @@ impl State {
                     .for_each(|(key, _)| self.tell_sources(&Note::Awaits(key, false)));
             }
         }
-        self.review_sources();
+        self.review_sources(now);
+        self.beaten_at = now;
         self.sources.retain(|_, source| source.peer.is_some() || source.is_being_dialled);
         self.review_followers();
     }
 
-    fn review_sources(&mut self) {
-        let (mut may_miss, has_seen_all) = (self.is_blind(), self.has_seen_all());
+    fn review_sources(&mut self, now: Time) {
+        let (mut may_miss, patience) = (self.is_blind(), BEAT * self.patience_beats);
         for source in self.sources.values_mut().filter(|_| self.own.follows) {
             source.beats_unheard = if source.is_heard { 0 } else { source.beats_unheard.saturating_add(1) };
-            may_miss |= source.has_published() && source.beats_unheard >= self.patience_beats;
+            may_miss |= source.has_published && source.beats_unheard >= self.patience_beats;
+            // A source waits for twice the patience. The rest is for the time between beats.
+            if std::mem::take(&mut source.has_spoken) {
+                source.waits_until = Some(self.beaten_at + patience * 3 / 2);
+            }
             // A source goes on without its follower only once their link has ended.
-            source.may_owe &= !(source.is_heard && has_seen_all);
+            if source.probe.take_if(|probe| probe.is_acknowledged()).is_some() && source.is_heard {
+                source.may_owe = false;
+            }
+            source.may_owe |= source.has_published && now > *source.waits_until.get_or_insert(now + patience);
+            if source.may_owe
+                && source.probe.is_none()
+                && let Some(outbox) = &mut source.outbox
+            {
+                outbox.post(Note::Follows(self.own.id));
+                source.probe = Some(outbox.receipt());
+            }
             may_miss |= source.peer.is_none() && !source.is_heard && std::mem::take(&mut source.may_owe);
         }
         if may_miss {
@@ -264,7 +311,8 @@ impl State {
         });
         let mut peers = self.sources.values().flat_map(|source| &source.peer);
         let all_follow = peers.all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
-        self.has_joined |= has_seen_all && (all_follow || self.beats_seeing > self.patience_beats);
+        let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * self.patience_beats;
+        self.has_joined = has_seen_all && (all_follow || has_waited);
     }
 
     /// The gateways that are to be dialled now, with their addresses. Each attempt ends with [`State::unlink`].
@@ -305,6 +353,7 @@ impl State {
                 let source = self.sources.entry(id).or_default();
                 source.may_owe |= source.outbox.as_ref().is_some_and(Outbox::is_silent);
                 (source.outbox, source.is_heard, source.is_being_dialled) = (None, false, false);
+                source.probe = None;
             }
             End::ToFollower(number) => {
                 let follower = self.followers.entry(number).or_default();
@@ -362,6 +411,7 @@ impl State {
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
         }
+        source.has_spoken |= source.is_heard;
         changed
     }
 
@@ -388,11 +438,5 @@ impl State {
                 Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
             }
         }
-    }
-}
-
-impl Source {
-    fn has_published(&self) -> bool {
-        self.peer.as_ref().is_some_and(|peer| peer.contact.has_published)
     }
 }

@@ -6,11 +6,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use client::KEY_BYTES_MAX;
+use client::{HashSlot, KEY_BYTES_MAX};
 
 use super::mailbox::{Gap, Letter, Mailbox};
 use super::timers::Timers;
 use super::topics::Topics;
+use crate::cluster::SlotMap;
 use crate::events::{self, Form};
 use crate::glob;
 use crate::message::{Kind, Message};
@@ -29,6 +30,8 @@ pub struct Subscribers {
     pub topics: Topics<Mailboxes>,
     pub mailboxes: Mailboxes,
     pub timers: Timers,
+    /// Present in a cluster.
+    pub map: Option<Arc<SlotMap>>,
     /// Since the last search for keys with deadlines, somebody may have asked for the expiry of others.
     pub wants_search: bool,
     /// For the tables, and again for the letters and for the timers.
@@ -98,6 +101,10 @@ impl Subscribers {
         if let Some(change) = message.on_expiry.as_deref()
             && !(self.wants(message) && self.timers.hear(Form::of(message), *change, self.timers.now_ms()))
         {
+            return 0;
+        }
+        let is_elsewhere = |map: &SlotMap| map.redirect(HashSlot::of(&Form::of(message).0)).is_some();
+        if message.is_event && self.map.as_deref().is_some_and(is_elsewhere) {
             return 0;
         }
         let mut count = 0;

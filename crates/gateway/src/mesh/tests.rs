@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fabric::Time;
 use futures::FutureExt;
 use proptest::prelude::*;
 
-use super::are_acknowledged;
 use super::mailbox::{Gap, Mailbox};
 use super::outbox::{Note, Receipt};
 use super::state::{End, Peer, State};
+use super::{BEAT, are_acknowledged};
 use crate::message::{Kind, Message};
 use crate::reply::Reply;
 
@@ -31,7 +32,11 @@ fn subscribe(state: &mut State, client: u64) -> Arc<Mailbox> {
 
 fn payloads(mailbox: &Mailbox) -> Result<Vec<Reply>, Gap> {
     let last = |reply| if let Reply::Push(mut words) = reply { words.pop() } else { None };
-    Ok(mailbox.take(usize::MAX)?.into_iter().filter_map(last).collect())
+    Ok(mailbox.take(usize::MAX, || true)?.into_iter().filter_map(last).collect())
+}
+
+fn card(state: &State) -> Option<Vec<Peer>> {
+    Some(vec![Peer { contact: state.own.clone(), advertised: None }])
 }
 
 struct Pair {
@@ -40,12 +45,14 @@ struct Pair {
     /// The source's end, and the follower's.
     link: Option<(End, End)>,
     mailbox: Arc<Mailbox>,
+    now: Time,
 }
 
 impl Pair {
     fn new() -> Pair {
         let [source, mut follower] = [1, 2].map(|id| State::new(id, MEMORY_BYTES, PATIENCE_BEATS));
-        let mut pair = Pair { mailbox: subscribe(&mut follower, 1), source, follower, link: None };
+        let mut pair =
+            Pair { mailbox: subscribe(&mut follower, 1), source, follower, link: None, now: Time::ZERO };
         pair.publish("before the subscription");
         pair.beats(5);
         assert!(!pair.follower.hears_all() && !pair.source.may_publish());
@@ -62,10 +69,10 @@ impl Pair {
     }
 
     fn beats(&mut self, count: u32) {
-        let card = |state: &State| Some(vec![Peer { contact: state.own.clone(), advertised: None }]);
         for _ in 0..count {
-            self.source.beat(card(&self.follower));
-            self.follower.beat(card(&self.source));
+            self.now += BEAT;
+            self.source.beat(self.now, card(&self.follower), Time::ZERO);
+            self.follower.beat(self.now, card(&self.source), Time::ZERO);
         }
     }
 
@@ -115,7 +122,7 @@ fn a_source_that_dies_closes_nobody_but_one_out_of_reach_does() {
         let mut pair = Pair::new();
         pair.cut();
         pair.beats(7);
-        (0..100).for_each(|_| pair.follower.beat(peers.map(|()| Vec::new())));
+        (0..100).for_each(|_| pair.follower.beat(pair.now, peers.map(|()| Vec::new()), Time::ZERO));
         assert_eq!(pair.mailbox.check(), outcome);
     }
 }
@@ -127,7 +134,7 @@ fn a_source_that_falls_silent_before_it_is_gone_closes_subscribers() {
     pair.publish("lost");
     while pair.follower.tick(End::ToSource(1)) {}
     pair.cut();
-    pair.follower.beat(Some(Vec::new()));
+    pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
     assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
 }
 
@@ -135,12 +142,69 @@ fn a_source_that_falls_silent_before_it_is_gone_closes_subscribers() {
 fn a_source_that_dies_closes_subscribers_unless_its_link_has_outlasted_their_gateways_gap() {
     for (beats_linked, outcome) in [(0, Err(Gap::LinkLost)), (3, Ok(()))] {
         let mut pair = Pair::new();
-        pair.follower.note_gap();
-        pair.beats(beats_linked);
+        pair.follower.note_gap(pair.now);
+        for _ in 0..beats_linked {
+            pair.beats(1);
+            pair.exchange();
+        }
         pair.cut();
-        pair.follower.beat(Some(Vec::new()));
+        pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
         assert_eq!(pair.mailbox.check(), outcome);
     }
+}
+
+#[test]
+fn after_a_gap_a_follower_is_sure_only_once_its_source_has_answered() {
+    let mut pair = Pair::new();
+    pair.follower.note_gap(pair.now);
+    pair.beats(5);
+    assert!(!pair.follower.is_sure(), "the source may have given their link up");
+    pair.exchange();
+    pair.beats(1);
+    assert!(pair.follower.is_sure() && pair.mailbox.check().is_ok());
+}
+
+#[test]
+fn a_gateway_that_has_come_and_gone_closes_subscribers_only_if_that_was_in_a_gap() {
+    for (has_gap, outcome) in [(false, Ok(())), (true, Err(Gap::LinkLost))] {
+        let mut pair = Pair::new();
+        has_gap.then(|| pair.follower.note_gap(pair.now));
+        (0..3).for_each(|_| pair.follower.beat(pair.now + BEAT, card(&pair.source), pair.now + BEAT));
+        assert_eq!(pair.mailbox.check(), outcome);
+    }
+}
+
+/// Only the source has seen their link end, and the follower beats as seldom as it can without a gap.
+#[test]
+fn a_follower_is_no_longer_sure_when_its_source_goes_on_without_it() {
+    let mut pair = Pair::new();
+    pair.source.unlink(pair.link.unwrap().0);
+    let mut answer = Box::pin(are_acknowledged(pair.publish("lost")));
+    for beat in 1.. {
+        pair.now += BEAT;
+        pair.source.beat(pair.now, card(&pair.follower), Time::ZERO);
+        if (&mut answer).now_or_never().is_some() {
+            break;
+        } else if beat % 4 == 0 {
+            pair.follower.beat(pair.now, card(&pair.source), Time::ZERO);
+        }
+    }
+    assert!(!pair.follower.is_sure());
+}
+
+#[test]
+fn a_source_that_cannot_be_dialled_announces_its_first_message_and_waits_for_the_follower_to_close() {
+    let [source, follower] = [1, 2].map(|id| State::new(id, MEMORY_BYTES, PATIENCE_BEATS));
+    let mut pair = Pair { mailbox: Arc::default(), source, follower, link: None, now: Time::ZERO };
+    pair.beats(100);
+    pair.mailbox = subscribe(&mut pair.follower, 1);
+    pair.beats(5);
+    assert!(pair.follower.hears_all());
+    pair.mailbox.confirm();
+    while !pair.source.may_publish() {
+        pair.beats(1);
+    }
+    assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
 }
 
 #[test]
@@ -150,7 +214,7 @@ fn a_publisher_waits_for_a_lost_follower_until_its_card_is_gone() {
     let mut answer = Box::pin(are_acknowledged(pair.publish("lost")));
     pair.beats(3);
     assert_eq!((&mut answer).now_or_never(), None);
-    pair.source.beat(Some(Vec::new()));
+    pair.source.beat(pair.now, Some(Vec::new()), Time::ZERO);
     assert_eq!(answer.now_or_never(), Some(false));
 }
 

@@ -132,6 +132,7 @@ fn a_gateway_that_outlives_its_pool_serves_the_next_and_no_watch_carries_over() 
     eventually("the gateway serves the new pool", || wire.call("GET k") == "$-1");
     eventually("it writes there", || wire.call("SET k new") == "+OK");
     wire.expect("MULTI => +OK \n SET k unguarded => +QUEUED \n EXEC => *-1 \n GET k => $3 new");
+    eventually("it shows its card there", || wire.call("PUBLISH news 1") == ":0");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use futures::future::{join_all, select};
 use tokio::io::AsyncWriteExt;
 
+use super::backlogs::play;
 use super::{Client, Clocks, Scene, THREADS_PER_GATEWAY, run_seed};
 use crate::recipe::ms;
 
@@ -91,4 +92,79 @@ fn blocked_clients_get_each_element_once() {
         taken += verdict.counts.get("elements taken").unwrap_or(&0);
     }
     assert!(taken > 500, "the test has gone blunt: {taken} elements");
+}
+
+#[test]
+fn the_time_that_a_command_is_blocked_counts_against_none_behind_it() {
+    play(async |_, mut client| {
+        let commands = ["INCR k", "BLPOP jobs 10", "INCR k"].map(String::from);
+        assert_eq!(client.pipeline(&commands).await, [":1", "*-1", ":2"]);
+        Ok(())
+    });
+}
+
+/// There are as many of them as the gate has places at first.
+#[test]
+fn blocked_clients_keep_nobody_waiting_for_a_place() {
+    play(async |scene, mut client| {
+        let mut blocked = Vec::new();
+        for _ in 0..128 {
+            let mut waiter = scene.dial();
+            waiter.send("BLPOP jobs 0\r\n").await?;
+            blocked.push(waiter);
+            scene.pool.world.sleep(ms(5)).await;
+        }
+        let (world, get) = (&scene.pool.world, ["GET k".into()]);
+        let mut time_of_get = async || {
+            let began_at = world.now();
+            client.pipeline(&get).await;
+            world.now() - began_at
+        };
+        let beside_blocked = time_of_get().await;
+        drop(blocked);
+        world.sleep(ms(500)).await;
+        let alone = time_of_get().await;
+        assert!(beside_blocked < alone + ms(1) / 2, "{beside_blocked:?} against {alone:?}");
+        Ok(())
+    });
+}
+
+/// redis-py would send the increment again with the pop.
+#[test]
+fn a_stop_closes_a_blocked_client_without_a_word_only_if_its_pipeline_has_not_written() {
+    for (first, replies) in [("GET k", 1), ("INCR k", 3)] {
+        play(async move |scene, mut client| {
+            let stop = async {
+                scene.pool.world.sleep(ms(1000)).await;
+                scene.stop_gateway();
+            };
+            let commands = [first, "BLPOP jobs 0", "PING"].map(String::from);
+            let got = futures::join!(client.pipeline(&commands), stop).0;
+            assert!(
+                got.len() == replies && got.get(1).is_none_or(|it| it.starts_with("-UNAVAILABLE")),
+                "{got:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+/// Its pop has begun when it leaves, and is held up.
+#[test]
+fn nothing_is_popped_for_a_blocked_client_that_has_given_up() {
+    play(async move |scene, mut client| {
+        let world = &scene.pool.world;
+        client.send("BLPOP jobs 0\r\n").await?;
+        world.sleep(ms(300)).await;
+        let gateway = scene.threads.borrow()[0].process.clone();
+        for model in &scene.pool.network.boxes {
+            scene.pool.network.cut(Some(model.process()), Some(gateway.clone()), world.now() + ms(600));
+        }
+        assert_eq!(scene.connect_to(1).pipeline(&["RPUSH jobs 1".into()]).await, [":1"]);
+        world.sleep(ms(200)).await;
+        drop(client);
+        world.sleep(ms(2000)).await;
+        assert_eq!(scene.connect_to(1).pipeline(&["LLEN jobs".into()]).await, [":1"]);
+        Ok(())
+    });
 }

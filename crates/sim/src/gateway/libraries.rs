@@ -90,3 +90,51 @@ fn a_watch_that_is_never_ended_does_not_outlast_a_stop() {
         Ok(())
     });
 }
+
+/// Celery's worker ends at any other error. After this one redis-py sends the whole pipeline again.
+#[test]
+fn in_an_outage_redis_py_is_told_loading_if_it_may_send_all_again() {
+    for (name, pipeline, expected) in [
+        ("redis-py", "BRPOP jobs 1", "-LOADING"),
+        ("redis-py", "MULTI, INCR k, EXEC", "+OK +QUEUED -LOADING"),
+        ("redis-py", "INCR k, INCR other, PING", "-LOADING"),
+        ("ioredis", "INCR k, PING", "-UNAVAILABLE +PONG"),
+    ] {
+        play(async move |scene, mut client| {
+            client.pipeline(&[format!("CLIENT SETINFO LIB-NAME {name}")]).await;
+            scene.freeze_boxes();
+            scene.pool.world.sleep(ms(1000)).await;
+            let replies = client.pipeline(&commands(pipeline)).await;
+            assert_eq!(first_words(&replies), expected, "{pipeline}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn redis_py_is_not_told_loading_once_its_pipeline_has_written() {
+    play(async |scene, mut client| {
+        client.pipeline(&commands("CLIENT SETINFO LIB-NAME redis-py")).await;
+        client.send("INCR k\r\nBLPOP jobs 1\r\nGET k\r\n").await?;
+        let mut replies = scene.replies(&mut client, 1).await?;
+        scene.pool.world.sleep(ms(200)).await;
+        scene.freeze_boxes();
+        replies.extend(scene.replies(&mut client, 2).await?);
+        assert_eq!(first_words(&replies), ":1 *-1 -UNAVAILABLE");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_takes_no_replies_is_closed_when_a_command_fails() {
+    play(async |scene, mut client| {
+        scene.freeze_boxes();
+        client.send("CLIENT REPLY OFF\r\nINCR k\r\nCLIENT REPLY ON\r\n").await?;
+        assert!(client.reply().await.is_err(), "it takes its increment for done");
+        Ok(())
+    });
+}
+
+fn first_words(replies: &[String]) -> String {
+    Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next())).join(" ")
+}

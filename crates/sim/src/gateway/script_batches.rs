@@ -49,7 +49,11 @@ fn a_script_is_served_though_the_boxes_of_its_neighbour_are_out() {
 /// Sends three neighbouring scripts that count in `key`, and then do `more`. None may be applied twice.
 async fn count_thrice(scene: &Scene, key: &str, more: &str) -> Result<Vec<String>, String> {
     let script = format!("EVAL \"redis.call('INCR', KEYS[1]) {more}\" 2 {{t}}{key} {{t}}other");
-    let replies = scene.connect_with(0, 10_000).pipeline(&vec![script; 3]).await;
+    let mut scripts = vec![script; 3];
+    scripts.insert(1, format!("EVAL_RO \"return 7\" 2 {{t}}{key} {{t}}other"));
+    let mut replies = scene.connect_with(0, 10_000).pipeline(&scripts).await;
+    let read = replies.remove(1);
+    assert!(!read.starts_with("-UNKNOWN"), "a read changes nothing, whatever became of the writes beside it");
     let count_of = |start| replies.iter().filter(|reply| reply.starts_with(start)).count();
     let (done, unknown) = (count_of("$-1"), count_of("-UNKNOWN"));
     scene.pool.world.sleep(TIMEOUT).await;
@@ -60,13 +64,13 @@ async fn count_thrice(scene: &Scene, key: &str, more: &str) -> Result<Vec<String
     Err(format!("the count is {count:?} after {replies:?}"))
 }
 
+/// A gateway outside a cluster shows no card here, so it never joins the others.
 #[test]
-fn scripts_whose_messages_are_not_confirmed_are_applied_once_and_answered() {
+fn scripts_whose_messages_could_not_be_sent_are_refused_and_not_applied() {
     play(async |scene: Scene| {
         let replies = count_thrice(&scene, "count", "redis.call('PUBLISH', 'c', 1)").await?;
-        // A script that takes long in real time is refused, for there is no slow lane here.
-        let is_certain = |reply: &&String| *reply == "$-1" || reply.starts_with("-UNAVAILABLE");
-        (replies.iter().filter(is_certain).count() == 3).then_some(()).ok_or(format!("{replies:?}"))
+        let refusals = replies.iter().filter(|reply| reply.starts_with("-UNAVAILABLE"));
+        (refusals.count() == 3).then_some(()).ok_or(format!("{replies:?}"))
     });
 }
 
@@ -77,7 +81,7 @@ fn scripts_whose_batch_has_ended_unknown_are_not_run_again() {
         let (Pool { world, network, .. }, mut unknown) = (&*scene.pool, 0);
         for turn in 0..24 {
             let stop = async {
-                world.sleep(ms(turn % 6)).await;
+                world.sleep(ms(turn) / 2).await;
                 network.boxes.iter().for_each(|it| it.process().pause_until(world.now() + TIMEOUT * 3 / 5));
             };
             let key = turn.to_string();

@@ -405,3 +405,18 @@ fn a_script_that_misses_anything_of_valkeys_fails_its_whole_transaction() {
     }
     assert_eq!(ours.call(&["EVAL", "return redis.SERVER_NAME or 'redis'", "0"]), Reply::text("redis"));
 }
+
+#[test]
+fn client_reply_leaves_out_the_same_replies_as_in_valkey() {
+    let Some((mut pool, reference)) = start() else { return };
+    let gateway = spawn_gateway(&mut pool, &["--timeout-ms", "80000"]);
+    let commands = "CLIENT REPLY OFF,INCR n,INCR n,NONE,CLIENT REPLY SKIP,INCR n,INCR n,CLIENT REPLY ON,INCR n,\
+        CLIENT REPLY SKIP,INCR n,INCR n,GET n,CLIENT REPLY SKIP,CLIENT REPLY SKIP,GET n,GET m,CLIENT REPLY maybe,\
+        CLIENT REPLY OFF,MULTI,INCR n,EXEC,SUBSCRIBE c,UNSUBSCRIBE,RESET,GET n,ECHO end";
+    let [ours, theirs] = [&gateway, &reference].map(|address| {
+        let mut wire = Wire::connect(address);
+        wire.send(&(commands.replace(',', "\r\n") + "\r\n")).unwrap();
+        Vec::from_iter(std::iter::repeat_with(|| wire.reply()).take_while(|reply| reply != "$3 end"))
+    });
+    assert_eq!(ours, theirs);
+}

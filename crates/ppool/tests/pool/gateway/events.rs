@@ -12,6 +12,9 @@ const COMMANDS: &str = "SET a 1; SET a 2 EX 9000; SET a 3 KEEPTTL; SET a 4 NX; P
     LMOVE l m LEFT RIGHT; RPOPLPUSH m l; RPOPLPUSH l l; SORT l STORE m; BLMPOP 0 1 m LEFT; LMPOP 1 l RIGHT COUNT 9;
     SADD s 1 2 3; SADD s 1; SREM s 1; SMOVE s t 2; SUNIONSTORE u s t; SINTERSTORE u s t; SPOP s;
     HSET h f 1; HSETNX h f 2; HINCRBY h f 1; HDEL h f;
+    HSETEX h FIELDS 2 a 1 b 2; HSETEX h EX 900 FIELDS 2 c 1 d 2; HSETEX h KEEPTTL FIELDS 1 c 2; HSETEX h FIELDS 1 c 2;
+    HGETEX h EX 900 FIELDS 1 a; HGETEX h PERSIST FIELDS 1 a; HGETEX h PERSIST FIELDS 1 a; HGETEX h FIELDS 1 a;
+    HEXPIRE h 900 FIELDS 1 b; HPERSIST h FIELDS 1 b; HGETDEL h FIELDS 1 a; HEXPIRE h 0 FIELDS 1 b; HGETDEL h FIELDS 2 c d;
     ZADD z 1 a 2 b 3 c 4 d 5 e; ZADD z INCR 1 e; ZINCRBY z 1 e; ZREM z a; BZPOPMIN z 0; ZMPOP 1 z MAX; ZUNIONSTORE y 1 z;
     XADD x 1-1 f v; XGROUP CREATE x g 0; XDEL x 1-1; PFADD p 1; GEOADD g 1 1 m; COPY g copy;
     ZREMRANGEBYSCORE z 0 9; MULTI; SET a 1; DEL a; EXEC; EVAL redis.call('INCR',KEYS[1]) 1 n";
@@ -35,7 +38,11 @@ fn commands_send_the_events_that_valkey_sends() {
     });
     for command in COMMANDS.split(';').map(str::trim) {
         // Redis 7.2 takes a deadline in the past for a delete. Valkey 9 calls it an expiry.
-        let like = if command == "EXPIRE a -1" { "DEL a" } else { command };
+        let like = match command {
+            "EXPIRE a -1" => "DEL a",
+            "HEXPIRE h 0 FIELDS 1 b" => "HDEL h b",
+            _ => command,
+        };
         let [ours, theirs] = [(0, command), (1, like)].map(|(side, command)| {
             let (writer, listener) = &mut pairs[side];
             let is_queued = writer.pipeline(&[command, "PUBLISH end end"])[1] == "+QUEUED";
@@ -73,4 +80,24 @@ fn a_key_that_nobody_reads_is_announced_when_it_expires() {
             key => panic!("{key} has not expired"),
         }
     }
+}
+
+/// As in Redis Cluster, whose clients subscribe on every node.
+#[test]
+fn a_cluster_sends_each_event_on_one_gateway() {
+    let (_pool, addresses) = patient_pool::<3>(&["--cluster", "--notify-keyspace-events", "E$"]);
+    let mut writers = addresses.each_ref().map(|address| Wire::connect(address));
+    let mut listeners = addresses.each_ref().map(|address| Wire::connect(address));
+    listeners.iter_mut().for_each(|it| it.expect("PSUBSCRIBE __keyevent@0__:* => *3 ..."));
+    // A busy machine may change the map meanwhile, and two gateways then serve a key for a moment.
+    eventually("a write has one event", || {
+        let is_set =
+            writers.iter_mut().filter_map(|it| (it.call("SET k 1") == "+OK").then_some(())).count() == 1;
+        // A message goes everywhere, whatever its channel.
+        writers[0].expect("PUBLISH __keyevent@0__:end end => :3");
+        let until_end = |it: &mut Wire| {
+            std::iter::repeat_with(|| it.reply()).take_while(|reply| !reply.ends_with(" end")).count()
+        };
+        listeners.iter_mut().map(until_end).sum::<usize>() == 1 && is_set
+    });
 }

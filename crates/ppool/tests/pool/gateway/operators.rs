@@ -154,3 +154,17 @@ fn a_gateway_is_ready_while_it_reaches_the_pool() {
     ["box0", "box1"].into_iter().for_each(|name| pool.revive(name));
     eventually("it is ready again", || answers(" 200 "));
 }
+
+/// Behind a balancer, CLIENT KILL may reach any gateway.
+#[test]
+fn the_id_of_one_gateways_client_names_none_of_anothers() {
+    let pool = start_patient(&["--gateways", "2"]);
+    let connect = |name| Vec::from_iter((0..20).map(|_| Wire::connect(&pool.node(name).addr)));
+    let [mut named, mut others] = ["gateway0", "gateway1"].map(connect);
+    others.iter_mut().for_each(|wire| wire.expect("PING => +PONG"));
+    for wire in &mut named {
+        let id: u64 = wire.call("CLIENT ID")[1..].parse().unwrap();
+        assert!(id < 1 << 53);
+        others[0].expect(&format!("CLIENT KILL ID {id} SKIPME no => :0"));
+    }
+}

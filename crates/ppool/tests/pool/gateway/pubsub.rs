@@ -186,3 +186,21 @@ fn a_subscriber_that_has_missed_the_message_of_an_answered_script_is_closed() {
     pool.thaw(&name);
     assert!(subscriber.is_closed());
 }
+
+/// The subscriber's gateway never sees the publisher's alive.
+#[test]
+fn a_subscriber_gets_no_later_message_once_it_has_missed_that_of_a_gateway_which_came_and_went() {
+    let (mut pool, [address]) = patient_pool(&[]);
+    let mut subscriber = Wire::connect(&address);
+    subscriber.expect("SUBSCRIBE c => *3 ...");
+    let mut later = Wire::connect(&address);
+    later.expect("PING => +PONG");
+    let name = format!("gateway-{}", port(&address));
+    pool.freeze(&name);
+    let passing = spawn_gateway(&mut pool, &["--threads", "1", "--timeout-ms", "60000"]);
+    Wire::connect(&passing).expect("PUBLISH c missed => :0");
+    pool.kill(&format!("gateway-{}", port(&passing)));
+    pool.thaw(&name);
+    later.call("PUBLISH c later");
+    assert!(subscriber.is_closed());
+}
