@@ -89,6 +89,8 @@ enum Attempt {
     Committed,
     /// The call would change something, but may not race yet.
     WouldWrite,
+    /// The heads that were known have been replaced.
+    Outdated,
     Lost,
     /// Nothing has been sent, and only a step can go on.
     Unusual,
@@ -154,7 +156,7 @@ impl<'a> QuickWrite<'a> {
         let Some(mut flat) = flat else { return Err(Box::new(left)) };
         // A server that never loses knows of no rival, and may be the very one that starves them.
         let mut listens = start.has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
-        let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !listens);
+        let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
         let (mut idle_looks, mut has_run_at) = (0, None);
         for _ in 0..LOOKS_MAX {
             // For a time to live, any check of the clock will do that is sent after its call began.
@@ -165,25 +167,30 @@ impl<'a> QuickWrite<'a> {
                 break;
             }
             idle_looks = if flat.heads() == heads { idle_looks + 1 } else { 0 };
-            let is_claimed = claims.as_ref().and_then(Claims::found).is_some();
-            if is_claimed {
-                shared.hot.note_rival(shared.context(), bucket);
-            }
-            // What is known may be older than the call, so it gives no ceiling and no answer.
-            let mut no_ceiling = None;
-            if let Some(mut write) = flat.write(if has_looked { &mut left.ceiling } else { &mut no_ceiling })
-            {
+            let is_claimed = self.heeds(&claims);
+            if let Some(mut write) = flat.write(&mut left.ceiling) {
                 if self.is_absorbed(write.summary(), left.ceiling) {
                     shared.context().stats().absorbed += 1;
                     write::pass(shared, &mut left.turn.1, || None);
                     return Ok(Ok(()));
                 }
+                if !start.has_rivals && left.races == 0 && shared.queues.has_waiting(bucket) {
+                    // One state will do for them all.
+                    left.stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
+                    break;
+                }
                 let may_race = write.is_at_rest() && !is_claimed && left.turn.has_or_takes();
                 let rank = Some(write.summary().rank());
                 if may_race || (self.terms.needs == Needs::Versions && has_run_at != rank) {
                     has_run_at = rank;
-                    match self.attempt(&era, &mut write, check, may_race).await {
-                        Attempt::Answered(_) | Attempt::Lost if !has_looked => continue,
+                    let attempt = self.attempt(&era, &mut write, check, may_race).await;
+                    if !has_looked {
+                        self.heeds(&claims);
+                    }
+                    match attempt {
+                        // What was known may be older than the call.
+                        Attempt::Answered(_) | Attempt::Lost if !write.flat().has_looked() => continue,
+                        Attempt::Outdated => continue,
                         Attempt::Answered(outcome) => {
                             return Ok(self.end(&era, write, &mut left.turn, outcome));
                         }
@@ -221,6 +228,12 @@ impl<'a> QuickWrite<'a> {
         Err(Box::new(left))
     }
 
+    /// Whether a rival has claimed the bucket. If so, the next writes look out for it too.
+    fn heeds(&self, claims: &Option<Claims>) -> bool {
+        let claim = claims.as_ref().and_then(Claims::found);
+        claim.inspect(|_| self.shared.hot.note_rival(self.shared.context(), self.bucket)).is_some()
+    }
+
     fn is_absorbed(&self, other: &Summary, ceiling: Option<Rank>) -> bool {
         self.terms.needs == Needs::Nothing
             && absorb::stands_in(other, self.keys[0].1, ceiling, self.terms.recall.is_some())
@@ -250,7 +263,21 @@ impl<'a> QuickWrite<'a> {
         check: Check,
         may_race: bool,
     ) -> Attempt {
-        let Some(made) = self.make(era, write, check).await else { return Attempt::Unusual };
+        let floor = era.map.partition(self.bucket.partition).floor;
+        let (base, mut early_check) = (self.wants().base_from_summary(write.summary(), floor), None);
+        if base.is_none() {
+            write.ask_base(self.wants().reads_subject(write.summary()));
+            let expects_deadline = self.terms.needs.minds_deadlines() && self.shared.meets_deadlines.get();
+            early_check = expects_deadline.then(|| write.flat().ask_clock(write.holder()));
+            match write.is_current().await {
+                Some(true) => {}
+                Some(false) => return Attempt::Outdated,
+                None => return Attempt::Unusual,
+            }
+        }
+        let Some(made) = self.make(era, write, base, [check, early_check]).await else {
+            return Attempt::Unusual;
+        };
         if made.next == Next::Answer {
             return Attempt::Answered(made.outcome);
         } else if !may_race {
@@ -277,34 +304,36 @@ impl<'a> QuickWrite<'a> {
         in_vain
     }
 
-    /// Reads what the call needs of the base, and runs it.
-    async fn make(&mut self, era: &Era, write: &mut FlatWrite<'_, '_>, check: Check) -> Option<Made> {
-        let (shared, floor) = (self.shared, era.map.partition(self.bucket.partition).floor);
-        let mut is_checked = false;
-        let base = match self.wants().base_from_summary(write.summary(), floor) {
+    /// Runs the call, in the base that has been asked for unless the summary has given `base`. It may have asked for the clocks
+    /// with its look, and with the base.
+    async fn make(
+        &mut self,
+        era: &Era,
+        write: &mut FlatWrite<'_, '_>,
+        base: Option<State>,
+        [check, early_check]: [Check; 2],
+    ) -> Option<Made> {
+        let (shared, mut is_checked) = (self.shared, false);
+        let base = match base {
             Some(base) => base,
             None => {
-                write.ask_base(self.wants().reads_subject(write.summary()));
-                let minds_deadlines = self.terms.needs.minds_deadlines();
-                let ask_clock = |write: &FlatWrite| write.flat().ask_clock(write.holder());
-                let early_check = (minds_deadlines && shared.meets_deadlines.get()).then(|| ask_clock(write));
-                let base = write
-                    .base()
-                    .await
-                    .filter(|it| !crowding::may_be_crowded(&shared.node.geometry, &it.entries))?
-                    .clone();
+                let is_roomy = |it: &&State| !crowding::may_be_crowded(&shared.node.geometry, &it.entries);
+                let base = write.base().await.filter(is_roomy)?.clone();
                 let values = self.wants().values_in(&base);
                 if !values.is_empty() {
                     write.fetch(&values).await?;
                 }
-                if minds_deadlines && !base.entries.is_empty() {
+                if self.terms.needs.minds_deadlines() && !base.entries.is_empty() {
                     shared
                         .meets_deadlines
                         .set(base.entries.iter().any(|entry| entry.expires_at_ms.is_some()));
                 }
                 is_checked = self.wants().meets_deadline(&base);
                 if is_checked {
-                    write.flat().hear_clock(early_check.unwrap_or_else(|| ask_clock(write))).await?;
+                    write
+                        .flat()
+                        .hear_clock(early_check.unwrap_or_else(|| write.flat().ask_clock(write.holder())))
+                        .await?;
                 }
                 base
             }

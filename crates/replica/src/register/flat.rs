@@ -39,6 +39,8 @@ pub struct Flat<'a> {
     deadline: Time,
     sites: [Site<'a>; 3],
     slots: Option<[Slot; 3]>,
+    /// The slots have been read during the call.
+    has_looked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +72,16 @@ impl<'a> Flat<'a> {
             Some(Site { lease, address: lease.plan.slot(site.array, bucket.index) })
         };
         let sites = [site(Replica::A)?, site(Replica::B)?, site(Replica::C)?];
-        Some(Flat { node, era, bucket, group, deadline: node.begin_step(deadline), sites, slots: None })
+        Some(Flat {
+            node,
+            era,
+            bucket,
+            group,
+            deadline: node.begin_step(deadline),
+            sites,
+            slots: None,
+            has_looked: false,
+        })
     }
 
     #[inline]
@@ -87,7 +98,13 @@ impl<'a> Flat<'a> {
     /// Takes slots that were read earlier in this era. They are good for a swap, and tell nothing of the present.
     #[inline]
     pub fn recall(&mut self, slots: [Slot; 3]) {
-        self.slots = Some(slots);
+        (self.slots, self.has_looked) = (Some(slots), false);
+    }
+
+    /// Whether the slots have been read during the call.
+    #[inline]
+    pub fn has_looked(&self) -> bool {
+        self.has_looked
     }
 
     #[inline]
@@ -123,7 +140,7 @@ impl<'a> Flat<'a> {
             self.answer(replica, &asked[replica as usize]).await?;
         }
         let slot = |index: usize| Some(Slot::from_bytes(asked[index].peek()?.ok()?));
-        self.slots = Some([slot(0)?, slot(1)?, slot(2)?]);
+        (self.slots, self.has_looked) = (Some([slot(0)?, slot(1)?, slot(2)?]), true);
         Some(())
     }
 

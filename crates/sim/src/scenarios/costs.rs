@@ -1,5 +1,7 @@
 //! What one call asks of the cards. `journal/fewer-atomics.md` has these figures, and what follows from them.
 
+use std::time::Duration;
+
 use client::{Condition, Expiry};
 use fabric::card::{Flushing, Request as Work};
 use fabric::wire::SCRATCH;
@@ -72,6 +74,20 @@ impl Call {
 
 /// The calls go to one new key. `expected` has the frames, requests, atomics, fences and round trips of each.
 fn costs_are<const N: usize>(flushing: Flushing, calls: [Call; N], expected: [[usize; 5]; N]) {
+    costs_at_intervals_are(ms(100), flushing, calls, expected);
+}
+
+/// The same for calls that follow each other so soon that the server still knows the heads.
+fn costs_with_known_heads_are<const N: usize>(calls: [Call; N], expected: [[usize; 5]; N]) {
+    costs_at_intervals_are(ms(2), Flushing::Needless, calls, expected);
+}
+
+fn costs_at_intervals_are<const N: usize>(
+    interval: Duration,
+    flushing: Flushing,
+    calls: [Call; N],
+    expected: [[usize; 5]; N],
+) {
     let adjust = |recipe: &mut Recipe| {
         make_roomy(recipe, 3, 1);
         recipe.card = Some(Card { flushing, late_one_in: 0 });
@@ -100,7 +116,7 @@ fn costs_are<const N: usize>(flushing: Flushing, calls: [Call; N], expected: [[u
             let began = pool.world.now();
             call.make(pool, &caller, key).await?;
             let round_trips = (pool.world.now() - began).as_nanos() / (weather.delay * 2).as_nanos();
-            pool.world.sleep(ms(10)).await;
+            pool.world.sleep(interval).await;
             costs.push(Cost { round_trips, ..tally.take() });
         }
         let expected = expected.map(|[frames, requests, atomics, fences, round_trips]| Cost {
@@ -129,7 +145,24 @@ fn a_time_to_live_adds_no_write_and_no_round_trip() {
     costs_are(
         Flushing::Needless,
         [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire, Call::PutForAWhile],
-        [[6, 21, 12, 0, 4], [5, 5, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
+        [[6, 21, 12, 0, 4], [6, 6, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
+    );
+}
+
+#[test]
+fn known_heads_save_a_write_its_look() {
+    costs_with_known_heads_are(
+        [Call::Put, Call::Get, Call::Put, Call::Put],
+        [[6, 21, 12, 0, 4], [4, 4, 0, 0, 2], [5, 20, 12, 0, 3], [5, 20, 12, 0, 3]],
+    );
+}
+
+/// The look travels with the reads of the records.
+#[test]
+fn known_heads_save_a_round_trip_where_the_record_is_needed() {
+    costs_with_known_heads_are(
+        [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire],
+        [[6, 21, 12, 0, 4], [3, 6, 0, 0, 1], [6, 24, 12, 0, 4]],
     );
 }
 

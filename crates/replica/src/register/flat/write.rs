@@ -1,6 +1,6 @@
 //! A write on a bucket that is [at rest](protocol::Heard::at_rest). It sends the verbs that a step would, in the same order.
 
-use fabric::{Flush, Ticket};
+use fabric::{Flush, Link, Ticket};
 use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier};
 use protocol::{Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
@@ -57,12 +57,12 @@ impl<'a> Flat<'a> {
     }
 
     /// What a write has to go on: the state that both followers hold, if a get that began with the call could answer from it.
-    /// The call gets its [`ceiling`](crate::register::ceiling) here, unless it has one.
+    /// The call gets its [`ceiling`](crate::register::ceiling) here, unless it has one or has not looked.
     #[inline]
     pub fn write(&mut self, ceiling: &mut Option<Rank>) -> Option<FlatWrite<'_, 'a>> {
         let (heard, summaries) = self.heard()?;
-        *ceiling = ceiling.or(heard.ceiling());
-        let (base, second) = heard.followed((*ceiling)?)?;
+        *ceiling = ceiling.or(heard.ceiling().filter(|_| self.has_looked));
+        let (base, second) = heard.followed(ceiling.or(heard.top())?)?;
         let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[second as usize]);
         let (asked, headers, blobs) = Default::default();
@@ -171,6 +171,16 @@ impl<'a> FlatWrite<'_, 'a> {
             self.ask_record(self.holder(), READ_BYTES_MAX);
         }
         self.sources().for_each(|replica| self.ask_record(replica, Header::GUESS_BYTES));
+    }
+
+    /// Looks at the bucket, if its slots were only [recalled](Flat::recall). That takes no time beside the records.
+    /// Returns whether the base is still the latest. If not, the write must not be used any more.
+    pub async fn is_current(&mut self) -> Option<bool> {
+        let heads = self.flat.heads();
+        if !self.flat.has_looked {
+            self.flat.look(Link::read).await?;
+        }
+        Some(self.flat.heads() == heads)
     }
 
     /// The base, unless it has something that the next state would have to carry on or to leave out.
