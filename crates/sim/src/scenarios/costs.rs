@@ -145,7 +145,7 @@ fn a_time_to_live_adds_no_write_and_no_round_trip() {
     costs_are(
         Flushing::Needless,
         [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire, Call::PutForAWhile],
-        [[6, 21, 12, 0, 4], [6, 6, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
+        [[6, 21, 12, 0, 4], [5, 5, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
     );
 }
 
@@ -162,7 +162,7 @@ fn known_heads_save_a_write_its_look() {
 fn known_heads_save_a_round_trip_where_the_record_is_needed() {
     costs_with_known_heads_are(
         [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire],
-        [[6, 21, 12, 0, 4], [3, 6, 0, 0, 1], [6, 24, 12, 0, 4]],
+        [[6, 21, 12, 0, 4], [3, 5, 0, 0, 1], [6, 24, 12, 0, 4]],
     );
 }
 

@@ -105,10 +105,10 @@ impl<'a> FlatWrite<'_, 'a> {
         self.next.is_some()
     }
 
-    /// Those whose records are needed, the most important first.
+    /// Those whose records are needed before the race: the holder's, and the primary's for its swap.
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
-        self.order.into_iter().rev().take(if self.is_at_rest() { 3 } else { 1 })
+        [self.holder(), self.order[0]].into_iter().take(if self.is_at_rest() { 2 } else { 1 })
     }
 
     /// The replica whose record is believed.
