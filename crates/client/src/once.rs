@@ -111,7 +111,9 @@ pub async fn once(
         Some(left) => write::take_over(shared, call.clone(), *left),
         None => write::enqueue(shared, bucket, call.clone()),
     }
-    unless_blocked(call.outcome().await, &call.keys, || untie(call.change.take().expect("a blocked call keeps it")))
+    unless_blocked(call.outcome().await, &call.keys, || {
+        untie(call.change.take().expect("a blocked call keeps it"))
+    })
 }
 
 fn unless_blocked(

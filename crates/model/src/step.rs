@@ -105,6 +105,12 @@ impl Steps<'_> {
         if let Some(watermark) = heard.watermark() {
             self.answer(hearing.state_at(watermark), heard);
         }
+        for floor in Replica::ALL.into_iter().filter_map(|replica| heard.vote(replica)) {
+            heard
+                .followed(floor.rank)
+                .into_iter()
+                .for_each(|(it, _)| self.answer(hearing.state_at(it), heard));
+        }
         let read = heard.read();
         self.coverage.note(read.map_or_else(Branch::of_stuck, Branch::of_read));
         if let Ok(Read::Committed(rank)) = read {
@@ -115,6 +121,11 @@ impl Steps<'_> {
         if hearing.is_fresh() {
             if let Ok(read) = read
                 && !ledger.descends(hearing.state_at(read.rank()), ledger.committed())
+            {
+                (self.offer)(Act::Violate(Violation::StaleRead), heard);
+            }
+            if let Some((rank, _)) = heard.under_way().and_then(|floor| heard.followed(floor))
+                && !ledger.descends(hearing.state_at(rank), ledger.committed())
             {
                 (self.offer)(Act::Violate(Violation::StaleRead), heard);
             }
@@ -158,6 +169,13 @@ impl Steps<'_> {
         let heard = &hearing.heard;
         if heard.latest().is_err() {
             return;
+        }
+        if let Some((base, rank)) = heard.top().zip(heard.at_rest()) {
+            let write =
+                Write { base, rank, primary: heard.group.primary(rank.view), promises: ReplicaSet::EMPTY };
+            // The loop below proposes it.
+            assert_eq!(heard.write(ReplicaSet::ALL, View::default()), Ok(write), "a flat write is a step's");
+            assert!(!heard.must_choose_base(write) && heard.note_promisers(write).is_empty());
         }
         let lowest = heard.lowest_open_view();
         let repairs = !heard.quarantined().is_empty() && self.config.old_rules.is_none();

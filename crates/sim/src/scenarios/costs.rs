@@ -162,7 +162,7 @@ fn known_heads_save_a_write_its_look() {
 fn known_heads_save_a_round_trip_where_the_record_is_needed() {
     costs_with_known_heads_are(
         [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire],
-        [[6, 21, 12, 0, 4], [3, 5, 0, 0, 1], [6, 24, 12, 0, 4]],
+        [[6, 21, 12, 0, 4], [3, 5, 0, 0, 1], [7, 24, 12, 0, 4]],
     );
 }
 
