@@ -2,17 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use fabric::Time;
 
+pub use crate::call::Terms;
 use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
-use crate::hold::Hold;
 use crate::large_tags::Naming;
 use crate::quick_write::{self, QuickWrite};
-use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
 use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs, PARTED, Update};
@@ -24,18 +21,6 @@ pub fn check_key(key: &[u8]) -> Result<(), Error> {
     } else {
         Ok(())
     }
-}
-
-/// What a write is, apart from its change.
-#[derive(Clone, Copy)]
-pub struct Terms<'a> {
-    pub needs: Needs,
-    pub origin: Origin,
-    pub deadline: Time,
-    pub recall: Option<&'a Recall>,
-    pub hold: Option<&'a Rc<Hold>>,
-    /// See [`Call::waited`].
-    pub waited: Duration,
 }
 
 /// A call that an intent has kept from running, or whose key has left. It has changed nothing.

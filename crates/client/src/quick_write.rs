@@ -12,20 +12,19 @@ use layout::{Bucket, Entry, State, Summary};
 use protocol::guard::{Guard, Next, Run};
 use protocol::{Rank, Replica};
 use replica::register::{Flat, FlatWrite, Raced, Sequel};
-use replica::{Claims, Era, Legacy, PoolTime};
+use replica::{Claims, Era, PoolTime};
 use smallvec::SmallVec;
 
 use crate::base::Wants;
-use crate::call::Origin;
+use crate::call::{Origin, Terms};
 use crate::chain::Handover;
 use crate::error::Error;
-use crate::once::Terms;
 use crate::queue::Turn;
 use crate::recall::{self, Recall};
 use crate::rivals::LISTEN_ONE_IN;
 use crate::shared::{Admission, Shared};
 use crate::update::{Change, Keys, Needs, Update};
-use crate::write::{self, is_old};
+use crate::write::{self, Left, Stage, is_old};
 use crate::{absorb, crowding};
 
 /// It leaves its call to a step once it has looked this often,
@@ -46,32 +45,15 @@ pub struct QuickWrite<'a> {
     pub swap_by: Time,
 }
 
-/// Where a quick write has left its call.
-pub struct Left {
-    /// The bucket's turn, if the call has it.
-    pub turn: HeldTurn,
-    pub races: u32,
-    /// See [`Call::ceiling`](crate::call::Call::ceiling).
-    pub ceiling: Option<Rank>,
-    pub stage: Stage,
-}
-
-pub enum Stage {
-    /// Nothing has been sent. It may have seen the bucket, during the call.
-    Unsent(Option<Box<Legacy>>),
-    Lost,
-    Sent(Box<Sequel>),
-}
-
 /// Passes the turn on if the caller's future is dropped.
-pub struct HeldTurn(Rc<Shared>, Turn);
+struct HeldTurn(Rc<Shared>, Turn);
 
 impl HeldTurn {
     fn has_or_takes(&mut self) -> bool {
         self.1.is_held() || self.0.queues.take_turn(self.1.bucket).map(|turn| self.1 = turn).is_some()
     }
 
-    pub fn take(&mut self) -> Turn {
+    fn take(&mut self) -> Turn {
         let none = Turn::none(self.1.bucket);
         std::mem::replace(&mut self.1, none)
     }
@@ -151,9 +133,11 @@ impl<'a> QuickWrite<'a> {
 
     async fn run_from(mut self, start: Start<'a>) -> Result<Result<(), Error>, Box<Left>> {
         let (shared, bucket, era) = (self.shared, self.bucket, self.shared.node.era());
-        let mut left = Left { turn: start.turn, races: 0, ceiling: None, stage: Stage::Unsent(None) };
+        let (mut turn, mut races, mut ceiling, mut stage) = (start.turn, 0, None, Stage::Unsent(None));
         let flat = Flat::begin(&shared.node, &era, bucket, self.terms.deadline).filter(Flat::may_write);
-        let Some(mut flat) = flat else { return Err(Box::new(left)) };
+        let Some(mut flat) = flat else {
+            return Err(Box::new(Left { turn: turn.take(), races, ceiling, stage }));
+        };
         // A server that never loses knows of no rival, and may be the very one that starves them.
         let mut listens = start.has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
@@ -168,18 +152,18 @@ impl<'a> QuickWrite<'a> {
             }
             idle_looks = if flat.heads() == heads { idle_looks + 1 } else { 0 };
             let is_claimed = self.heeds(&claims);
-            if let Some(mut write) = flat.write(&mut left.ceiling) {
-                if self.is_absorbed(write.summary(), left.ceiling) {
+            if let Some(mut write) = flat.write(&mut ceiling) {
+                if self.is_absorbed(write.summary(), ceiling) {
                     shared.context().stats().absorbed += 1;
-                    write::pass(shared, &mut left.turn.1, || None);
+                    write::pass(shared, &mut turn.1, || None);
                     return Ok(Ok(()));
                 }
-                if !start.has_rivals && left.races == 0 && shared.queues.has_waiting(bucket) {
+                if !start.has_rivals && races == 0 && shared.queues.has_waiting(bucket) {
                     // One state will do for them all.
-                    left.stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
+                    stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
                     break;
                 }
-                let may_race = write.is_at_rest() && !is_claimed && left.turn.has_or_takes();
+                let may_race = write.is_at_rest() && !is_claimed && turn.has_or_takes();
                 let rank = Some(write.summary().rank());
                 if may_race || (self.terms.needs == Needs::Versions && has_run_at != rank) {
                     has_run_at = rank;
@@ -192,14 +176,14 @@ impl<'a> QuickWrite<'a> {
                         Attempt::Answered(_) | Attempt::Lost if !write.flat().has_looked() => continue,
                         Attempt::Outdated => continue,
                         Attempt::Answered(outcome) => {
-                            return Ok(self.end(&era, write, &mut left.turn, outcome));
+                            return Ok(self.end(&era, write, &mut turn, outcome));
                         }
-                        Attempt::Committed => return Ok(self.end(&era, write, &mut left.turn, Ok(()))),
+                        Attempt::Committed => return Ok(self.end(&era, write, &mut turn, Ok(()))),
                         Attempt::WouldWrite => {}
                         Attempt::Lost => {
-                            (left.races, listens) = (left.races + 1, true);
-                            if left.races == RACES_MAX || !may_watch(shared, self.terms) {
-                                left.stage = Stage::Lost;
+                            (races, listens) = (races + 1, true);
+                            if races == RACES_MAX || !may_watch(shared, self.terms) {
+                                stage = Stage::Lost;
                                 break;
                             }
                             shared.hot.note_loss(bucket);
@@ -207,11 +191,11 @@ impl<'a> QuickWrite<'a> {
                             continue;
                         }
                         Attempt::Unusual => {
-                            left.stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
+                            stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
                             break;
                         }
                         Attempt::Unfinished(sequel) => {
-                            left.stage = Stage::Sent(sequel);
+                            stage = Stage::Sent(sequel);
                             break;
                         }
                     }
@@ -221,11 +205,11 @@ impl<'a> QuickWrite<'a> {
                 && (idle_looks == IDLE_LOOKS_MAX || !may_watch(shared, self.terms) || !flat.goes_on())
             {
                 // A step must read a claim for itself.
-                left.stage = Stage::Unsent(flat.legacy().filter(|_| !is_claimed).map(Box::new));
+                stage = Stage::Unsent(flat.legacy().filter(|_| !is_claimed).map(Box::new));
                 break;
             }
         }
-        Err(Box::new(left))
+        Err(Box::new(Left { turn: turn.take(), races, ceiling, stage }))
     }
 
     /// Whether a rival has claimed the bucket. If so, the next writes look out for it too.
