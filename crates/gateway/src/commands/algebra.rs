@@ -92,7 +92,7 @@ impl Operand<'_> {
                 Ok(Set::open(collection)?.contains_each(&names)?.iter().map(|is| is.then_some(1.0)).collect())
             }
         })?;
-        let weighted = members.into_iter().zip(own.into_iter().map(|own| Some(own? * self.weight)));
+        let weighted = members.into_iter().zip(own.into_iter().map(|own| Some(or_zero(own? * self.weight))));
         Ok(weighted.filter_map(|((member, score), own)| Some((member, next(score, own)?))).collect())
     }
 }

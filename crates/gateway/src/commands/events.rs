@@ -1,10 +1,9 @@
 //! Which keyspace events a command sends. They follow from its name, and from what it has done to each of its keys.
+//! Where that does not tell them, the command [names](Draft::name_event) them.
 
 use bytes::Bytes;
 
-use super::hashes;
 use crate::draft::{Draft, Effect};
-use crate::reply::{Answer, Reply};
 use crate::words::{lowercase, parse_integer};
 
 /// The letter of each type's class.
@@ -12,7 +11,7 @@ const GENERIC: char = 'g';
 const STRING: char = '$';
 
 /// `effects` are those on the keys that the command has changed, in the order in which it names them.
-pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], answer: &Answer, effects: &[Effect]) {
+pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], effects: &[Effect]) {
     for effect in effects {
         draft.send_deadline(effect);
         if !effect.before.is_present && effect.after.is_present {
@@ -24,48 +23,19 @@ pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], answer: &Answer, 
         let is_right = command.ends_with("lmove") && words[4].eq_ignore_ascii_case(b"right");
         draft.send_event('l', if is_right { "rpush" } else { "lpush" }, &words[2]);
     }
-    for effect @ Effect { key, before, after } in effects {
-        let mut own = own_event(command, words, effect);
-        if let Some(events) = events_of_fields(draft, command, words, answer) {
-            events.iter().for_each(|event| draft.send_event('h', event, key));
-            own = None;
-        }
+    for effect @ Effect { key, before, after, named } in effects {
+        let own = named.is_empty().then(|| own_event(command, words, effect)).flatten();
         if let Some((class, event)) = &own {
             draft.send_event(*class, event, key);
         }
-        let may_set_deadline = own.map_or(!command.starts_with('h'), |(_, event)| event == "set");
+        named.iter().for_each(|&(class, event)| draft.send_event(class, event, key));
+        let may_set_deadline = named.is_empty() && own.is_none_or(|(_, event)| event == "set");
         if !after.is_present && before.is_present && !command.starts_with("rename") {
             draft.send_event(GENERIC, "del", key);
         } else if may_set_deadline && after.deadline_ms.is_some() && after.deadline_ms != before.deadline_ms {
             draft.send_event(GENERIC, "expire", key);
         }
     }
-}
-
-/// Those of a command that may give fields a deadline. One that has passed deletes them, as in Redis.
-fn events_of_fields(
-    draft: &mut Draft,
-    command: &str,
-    words: &[Bytes],
-    answer: &Answer,
-) -> Option<&'static [&'static str]> {
-    if matches!(command, "hexpire" | "hpexpire" | "hexpireat" | "hpexpireat") {
-        let has_deleted = matches!(answer, Ok(Reply::Array(each)) if each.contains(&Reply::Integer(2)));
-        return Some(if has_deleted { &["hdel"] } else { &["hexpire"] });
-    }
-    let sets = matches!(command, "hsetex" | "hgetex").then_some(command == "hsetex")?;
-    let place = 2 + words[2..].iter().position(|word| word.eq_ignore_ascii_case(b"fields"))?;
-    let fields = Vec::from_iter(words.get(place + 2..)?.iter().step_by(1 + usize::from(sets)).cloned());
-    let deadlines = hashes::read(draft, &words[1], |hash| hash.deadlines(&fields)).ok()?;
-    let keeps = words[2..place].iter().any(|word| word.eq_ignore_ascii_case(b"keepttl"));
-    Some(match (sets, deadlines.into_iter().flatten().next()) {
-        (true, None) => &["hset", "hdel"],
-        (true, Some(Some(_))) if !keeps => &["hset", "hexpire"],
-        (true, Some(_)) => &["hset"],
-        (false, None) => &["hdel"],
-        (false, Some(Some(_))) => &["hexpire"],
-        (false, Some(None)) => &["hpersist"],
-    })
 }
 
 /// The class and the name of the event that comes before a `del` or an `expire`.
@@ -99,7 +69,9 @@ fn own_event(command: &str, words: &[Bytes], Effect { key, after, .. }: &Effect)
         "sort" => ('l', "sortstore"),
         "smove" => ('s', if is_first { "srem" } else { "sadd" }),
         "hmset" | "hsetnx" => ('h', "hset"),
-        "hgetdel" => ('h', "hdel"),
+        // Unless they name events, they have only ended fields whose time had come.
+        "hexpire" | "hpexpire" | "hexpireat" | "hpexpireat" | "hpersist" | "hsetex" | "hgetex"
+        | "hgetdel" => ('h', "hexpired"),
         "zadd"
             if words[2..]
                 .iter()
@@ -114,7 +86,7 @@ fn own_event(command: &str, words: &[Bytes], Effect { key, after, .. }: &Effect)
         "geoadd" => ('z', "zadd"),
         "georadius" | "georadiusbymember" => ('z', "georadiusstore"),
         "geosearchstore" => ('z', command),
-        "xadd" | "xdel" | "xtrim" | "xsetid" => ('t', command),
+        "xdel" | "xtrim" | "xsetid" => ('t', command),
         "xgroup" => return Some(('t', format!("xgroup-{}", String::from_utf8_lossy(&lowercase(&words[1]))))),
         // The commands on these types begin with the letter of their class.
         _ => (command.chars().next().filter(|&letter| "lshz".contains(letter))?, command),

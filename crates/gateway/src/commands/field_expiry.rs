@@ -32,6 +32,16 @@ impl Fate {
         Ok(if draft.has_passed(deadline_ms) { Fate::Remove } else { Fate::Until(deadline_ms) })
     }
 
+    /// For a command that has given this fate to a field.
+    fn name_event(self, draft: &mut Draft) {
+        match self {
+            Fate::Keep => {}
+            Fate::Until(Some(_)) => draft.name_event('h', "hexpire"),
+            Fate::Until(None) => draft.name_event('h', "hpersist"),
+            Fate::Remove => draft.name_event('h', "hdel"),
+        }
+    }
+
     fn befall(self, hash: &mut Hash, fields: &[impl AsRef<[u8]>]) -> Typed<()> {
         match self {
             Fate::Keep => Ok(()),
@@ -62,7 +72,7 @@ fn judge_each(
     fate: Fate,
     judge: impl Fn(Option<u64>) -> i64,
 ) -> Answer {
-    change(draft, key, |hash| {
+    let (answers, is_any_chosen) = change(draft, key, |hash| {
         // A field may come twice.
         let (mut chosen, mut answers) = (BTreeMap::new(), Vec::new());
         for (field, stored) in fields.iter().zip(hash.deadlines(fields)?) {
@@ -72,8 +82,13 @@ fn judge_each(
             }
             answers.push(Reply::Integer(answer));
         }
-        fate.befall(hash, &Vec::from_iter(chosen.into_keys())).map(|()| Reply::Array(answers))
-    })
+        let chosen = Vec::from_iter(chosen.into_keys());
+        fate.befall(hash, &chosen).map(|()| (answers, !chosen.is_empty()))
+    })?;
+    if is_any_chosen {
+        fate.name_event(draft);
+    }
+    Ok(Reply::Array(answers))
 }
 
 pub fn expire(draft: &mut Draft, words: &[Bytes], clock: Clock) -> Answer {
@@ -137,13 +152,21 @@ impl<'a> Options<'a> {
 }
 
 fn get_before(fate: Fate, draft: &mut Draft, key: &[u8], fields: &[Bytes]) -> Answer {
-    change(draft, key, |hash| {
+    let (values, meets_any) = change(draft, key, |hash| {
+        let meets_any = match fate {
+            Fate::Until(None) => hash.deadlines(fields)?.iter().any(|found| found.flatten().is_some()),
+            _ => true,
+        };
         // A field may come twice.
         let (values, mut removed) = (hash.get_each(fields)?.into_iter().zip(fields), BTreeSet::new());
         let values =
             values.map(|(value, field)| value.filter(|_| fate != Fate::Remove || removed.insert(field)));
-        fate.befall(hash, fields).map(|()| Reply::Array(values.map(bulk_or_nil).collect()))
-    })
+        fate.befall(hash, fields).map(|()| (Vec::from_iter(values), meets_any))
+    })?;
+    if meets_any && values.iter().any(Option::is_some) {
+        fate.name_event(draft);
+    }
+    Ok(Reply::Array(values.into_iter().map(bulk_or_nil).collect()))
 }
 
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
@@ -158,13 +181,18 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 pub fn set_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let Options { fate, must_exist, fields } = Options::parse(draft, words, true)?;
     let (pairs, names) = (fields.as_chunks().0, Vec::from_iter(fields.iter().step_by(2)));
-    change(draft, &words[1], |hash| {
+    let is_set = change(draft, &words[1], |hash| {
         if let Some(must_exist) = must_exist
             && hash.deadlines(&names)?.iter().any(|found| found.is_some() != must_exist)
         {
-            return Ok(false.into());
+            return Ok(false);
         }
         hash.set_keeping_deadlines(pairs)?;
-        fate.unwrap_or(Fate::Until(None)).befall(hash, &names).map(|()| true.into())
-    })
+        fate.unwrap_or(Fate::Until(None)).befall(hash, &names).map(|()| true)
+    })?;
+    if is_set {
+        draft.name_event('h', "hset");
+        fate.unwrap_or(Fate::Keep).name_event(draft);
+    }
+    Ok(is_set.into())
 }

@@ -685,7 +685,7 @@ impl Request {
         Reply::of(match run {
             Run::Function(run) if writes && draft.events.are_on() => {
                 let (answer, effects) = draft.observe(self.keys(), |draft| run(draft, &self.words));
-                events::send(draft, self.command.name, &self.words, &answer, &effects);
+                events::send(draft, self.command.name, &self.words, &effects);
                 answer
             }
             Run::Function(run) => run(draft, &self.words),

@@ -161,6 +161,7 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let options = Options::parse(&words[2..], false)?;
+    options.deadline_ms(0, &words[0])?;
     let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
         let deadline_ms = options.deadline_in(draft, &words[0])?;

@@ -21,11 +21,16 @@ impl From<Vec<Message>> for News {
     }
 }
 
+/// The letter of a keyspace event's class, and its name.
+pub type Event = (char, &'static str);
+
 /// What a command has done to a key that it has changed.
 pub struct Effect<'k> {
     pub key: &'k Bytes,
     pub before: Life,
     pub after: Life,
+    /// The events that the command has [named](Draft::name_event).
+    pub named: SmallVec<[Event; 3]>,
 }
 
 impl Draft<'_> {
@@ -46,13 +51,27 @@ impl Draft<'_> {
             noted.entry(index).or_insert((key, self.life(index), change));
         }
         let output = command(self);
-        let mut effects = Vec::new();
+        let (mut effects, mut named) = (Vec::new(), std::mem::take(&mut self.named_events));
         for (index, (key, before, earlier_change)) in noted {
             let change = self.states[index].change;
             self.states[index].change = change.max(earlier_change);
-            effects.extend((change != Change::None).then(|| Effect { key, before, after: self.life(index) }));
+            if change != Change::None {
+                effects.push(Effect {
+                    key,
+                    before,
+                    after: self.life(index),
+                    named: std::mem::take(&mut named),
+                });
+            }
         }
         (output, effects)
+    }
+
+    /// For a command whose events do not follow from its name. They are sent for the first key that it changes.
+    pub fn name_event(&mut self, class: char, name: &'static str) {
+        if self.events.are_on() {
+            self.named_events.push((class, name));
+        }
     }
 
     /// Sends a keyspace event, if those of the `class` with this letter are asked for.
@@ -61,7 +80,7 @@ impl Draft<'_> {
     }
 
     /// Tells those who time the key's expiry what has become of it.
-    pub fn send_deadline(&mut self, &Effect { key, before, after }: &Effect) {
+    pub fn send_deadline(&mut self, &Effect { key, before, after, .. }: &Effect) {
         let matters = before.deadline_ms != after.deadline_ms || (after.is_present && !before.is_present);
         for form in self.events.forms('x').filter(|_| matters) {
             let on_expiry = Some(Box::new(LifeChange { before, after }));

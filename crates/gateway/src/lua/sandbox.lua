@@ -421,7 +421,8 @@ function globals.unpack(...)
   local list, first, last = table_at_first(...), select(2, ...)
   first, last = first == nil and 1 or host.integer_at(2, ...), last == nil and #list or host.integer_at(3, ...)
   if first <= last and (last - first > 2^20 or last == 2^31 - 1) then refuse("too many results to unpack") end
-  return unpack(list, first, last)
+  -- Each argument takes one of the 8,000 places on the stack, so it gets no more than it was given.
+  return unpack(...)
 end
 
 -- This function and its frame lie between the script's level 1 and Lua's.

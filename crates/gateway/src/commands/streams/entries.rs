@@ -97,10 +97,13 @@ pub fn add(draft: &mut Draft, words: &[Bytes]) -> Answer {
     } else if options.needs_stream && !draft.contains(&words[1]) {
         return Ok(Reply::Nil);
     }
-    change(draft, &words[1], |stream| {
-        let id = stream.add(id, fields)?;
-        options.trim(stream).map(|_| ids::reply(id))
-    })
+    let (id, trimmed) =
+        change(draft, &words[1], |stream| Ok((stream.add(id, fields)?, options.trim(stream)?)))?;
+    draft.name_event('t', "xadd");
+    if trimmed > 0 {
+        draft.name_event('t', "xtrim");
+    }
+    Ok(ids::reply(id))
 }
 
 pub fn trim(draft: &mut Draft, words: &[Bytes]) -> Answer {

@@ -91,23 +91,14 @@ fn pipeline(random: &mut SmallRng) -> Vec<String> {
     commands
 }
 
-/// Redis's GETEX looks at its time only if the key holds a string, and Valkey's looks at it first. So where the time may be
-/// bad, Valkey gets a script that puts its two answers in Redis's order.
-///
-/// And Redis's SET writes its key before it finds that the deadline has passed, which a WATCH notices. Valkey's looks first,
+/// Redis's SET writes its key before it finds that the deadline has passed, which a WATCH notices. Valkey's looks first,
 /// and leaves an absent key alone. So there a script makes that write.
 fn in_the_order_of_redis(command: &str) -> String {
-    const SCRIPT: &str = "local\tgot,held=redis.pcall('GETEX',KEYS[1],unpack(ARGV)),redis.pcall('GET',KEYS[1])\t\
-        local\tproblem=type(got)=='table'and\tgot.err\t\
-        if\tproblem\tand\tproblem~='ERR\\32syntax\\32error'and\ttype(held)~='string'then\treturn\theld\tend\treturn\tgot";
     const SET_SCRIPT: &str = "local\tgot=redis.pcall('SET',KEYS[1],unpack(ARGV))\t\
         if\tnot(type(got)=='table'and\tgot.err)and\tredis.call('SET',KEYS[1],'','NX')then\tredis.call('DEL',KEYS[1])end\t\
         return\tgot";
     let may_create = |rest: &str| !rest.contains(" xx") && !rest.contains(" IFEQ");
     match command.split_once(' ') {
-        Some(("GETEX", rest)) if rest.contains("EX ") || rest.contains("PX ") => {
-            format!("EVAL {SCRIPT} 1 {rest}")
-        }
         Some(("SET" | "set", rest)) if rest.contains("EXAT 1") && may_create(rest) => {
             format!("EVAL {SET_SCRIPT} 1 {rest}")
         }

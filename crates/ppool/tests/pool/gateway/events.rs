@@ -15,6 +15,9 @@ const COMMANDS: &str = "SET a 1; SET a 2 EX 9000; SET a 3 KEEPTTL; SET a 4 NX; P
     HSETEX h FIELDS 2 a 1 b 2; HSETEX h EX 900 FIELDS 2 c 1 d 2; HSETEX h KEEPTTL FIELDS 1 c 2; HSETEX h FIELDS 1 c 2;
     HGETEX h EX 900 FIELDS 1 a; HGETEX h PERSIST FIELDS 1 a; HGETEX h PERSIST FIELDS 1 a; HGETEX h FIELDS 1 a;
     HEXPIRE h 900 FIELDS 1 b; HPERSIST h FIELDS 1 b; HGETDEL h FIELDS 1 a; HEXPIRE h 0 FIELDS 1 b; HGETDEL h FIELDS 2 c d;
+    HSETEX h FIELDS 1 e 1; HSETEX h EX 9000 FIELDS 2 f 1 g 2; HSETEX h FNX FIELDS 1 f 2; HGETEX h PERSIST FIELDS 1 f;
+    HGETEX h PERSIST FIELDS 1 f; HGETEX h EX 9000 FIELDS 1 f; HGETEX h FIELDS 1 f; HGETDEL h FIELDS 1 e; HPERSIST h FIELDS 1 g;
+    HPEXPIRE h 9000000 FIELDS 1 g; HEXPIREAT h 1 FIELDS 1 g; HGETDEL h FIELDS 1 f; XADD w 1-1 f v; XADD w MAXLEN 1 2-1 f v;
     ZADD z 1 a 2 b 3 c 4 d 5 e; ZADD z INCR 1 e; ZINCRBY z 1 e; ZREM z a; BZPOPMIN z 0; ZMPOP 1 z MAX; ZUNIONSTORE y 1 z;
     XADD x 1-1 f v; XGROUP CREATE x g 0; XDEL x 1-1; PFADD p 1; GEOADD g 1 1 m; COPY g copy;
     ZREMRANGEBYSCORE z 0 9; MULTI; SET a 1; DEL a; EXEC; EVAL redis.call('INCR',KEYS[1]) 1 n";
@@ -41,6 +44,7 @@ fn commands_send_the_events_that_valkey_sends() {
         let like = match command {
             "EXPIRE a -1" => "DEL a",
             "HEXPIRE h 0 FIELDS 1 b" => "HDEL h b",
+            "HEXPIREAT h 1 FIELDS 1 g" => "HDEL h g",
             _ => command,
         };
         let [ours, theirs] = [(0, command), (1, like)].map(|(side, command)| {

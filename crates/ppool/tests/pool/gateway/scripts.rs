@@ -621,16 +621,6 @@ fn the_line_of_a_plain_error_is_found_without_the_slow_lane() {
 }
 
 #[test]
-fn getex_of_an_absent_key_ignores_a_bad_time() {
-    let mut scene = Scene::start();
-    scene.redis.call(&["HSET", "hash", "field", "1"]);
-    for key in ["absent", "hash"] {
-        let [bad, plain] = [&["GETEX", key, "EX", "0"][..], &["GETEX", key]].map(|it| scene.redis.call(it));
-        assert_eq!(bad, plain, "GETEX looks at the time before the key");
-    }
-}
-
-#[test]
 fn an_unknown_command_is_quoted_as_in_redis() {
     let reply = Scene::start().redis.call(&["NOSUCH", "a\0b"]);
     let Reply::Error(text) = reply else { panic!("it gave {reply:?}") };

@@ -301,6 +301,19 @@ fn a_command_past_a_limit_changes_nothing_and_fails_its_transaction() {
     ));
 }
 
+/// Valkey 9.1.0 does that only for the first operand.
+#[test]
+fn an_infinite_score_with_a_weight_of_0_counts_as_0_in_any_operand() {
+    let (_pool, mut wire) = connect();
+    wire.expect(
+        "ZADD far inf m => :1
+         ZADD near 5 m => :1
+         ZINTER 2 far near WEIGHTS 0 1 WITHSCORES => *2 $1 m $1 5
+         ZINTER 2 near far WEIGHTS 1 0 WITHSCORES => *2 $1 m $1 5
+         ZINTER 2 near far WEIGHTS 1 0 AGGREGATE MIN WITHSCORES => *2 $1 m $1 0",
+    );
+}
+
 #[test]
 fn a_scan_gives_once_each_member_that_stays_while_others_come_and_go() {
     let (_pool, mut wire) = connect();
