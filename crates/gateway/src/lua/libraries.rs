@@ -34,6 +34,7 @@ pub fn load(lua: &Lua, host: &Table, input_bytes_max: usize) -> mlua::Result<Tab
         ("cjson", include_str!("cjson.lua")),
         ("cmsgpack", include_str!("cmsgpack.lua")),
         ("math", include_str!("math.lua")),
+        ("struct", include_str!("struct.lua")),
     ] {
         // By this name `sandbox.lua` knows their errors.
         libraries.set(name, lua.load(source).set_name("@sandbox").call::<Table>(host)?)?;

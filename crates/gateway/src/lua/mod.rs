@@ -9,6 +9,7 @@ mod frames;
 mod json;
 mod libraries;
 mod numbers;
+mod packing;
 mod patterns;
 mod values;
 mod watch;
@@ -120,6 +121,7 @@ impl Interpreter {
         host.set("prefix_at", lua.create_function(frames::prefix_at)?)?;
         host.set("place_of_error", lua.create_function(frames::place_of_error)?)?;
         host.set("is_in_lua", lua.create_function(|_, it: Function| Ok(it.info().what == "Lua"))?)?;
+        packing::install(&lua, &host, limits.memory_bytes.min(limits.library_steps as usize))?;
         let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
         let (globals, runner, forget) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;

@@ -364,7 +364,7 @@ end
 
 -- Redis or Valkey has these, so a script must not go on as if they were absent.
 lack(globals, [[__redis__err__handler __server__err__handler collectgarbage coroutine gcinfo getfenv load loadstring
-  newproxy os setfenv struct]], function(name) refuse(nonexistent(name)) end)
+  newproxy os setfenv]], function(name) refuse(nonexistent(name)) end)
 lack(libraries.cmsgpack, "_COPYRIGHT _DESCRIPTION", function(name)
   refuse("Passive Pool's scripts have no cmsgpack." .. name)
 end)
@@ -489,6 +489,7 @@ end
 -- Scripts often catch their errors, and that should not cost the slow lane.
 frame(libraries.cjson)
 frame(libraries.cmsgpack)
+frame(libraries.struct)
 
 for name, library in pairs(libraries) do globals[name] = freeze(library) end
 globals.redis = freeze(redis)

@@ -185,7 +185,7 @@ fn errors_of_libraries_are_stored_in_the_words_of_valkey() {
         bit.tobit bit.bnot bit.bswap bit.tohex bit.band bit.bor bit.bxor bit.lshift bit.rshift bit.arshift bit.rol bit.ror \
         cjson.encode cjson.decode cmsgpack.pack cmsgpack.unpack math.floor math.max math.min math.random math.randomseed \
         string.byte string.char string.find string.format string.gmatch string.gsub string.match string.rep string.sub \
-        table.concat table.insert table.remove table.sort redis.sha1hex";
+        table.concat table.insert table.remove table.sort redis.sha1hex struct.pack struct.size struct.unpack";
     let values = ["nil", "false", "2", "'[x'", "{1, 'a'}", "type"];
     let longer = |lists: &[String]| {
         Vec::from_iter(lists.iter().flat_map(|list| values.map(|value| format!("{list}, {value}"))))

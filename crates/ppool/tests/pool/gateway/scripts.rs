@@ -132,7 +132,7 @@ fn pipelined_scripts_take_effect_in_order_and_each_fails_alone() {
     let mut scene = Scene::start();
     let add = "local id = redis.call('INCR', KEYS[1]) redis.call('SET', 'job' .. id, KEYS[2])";
     let endings =
-        ["", "", "error('no')", "", SLOWLY, "", "redis.call('GET', ('k'):rep(2000))", "", "struct.pack()"];
+        ["", "", "error('no')", "", SLOWLY, "", "redis.call('GET', ('k'):rep(2000))", "", "getfenv()"];
     let endings = endings.repeat(3);
     let command = |ending| {
         ["EVAL", &format!("{add} {ending} return id"), "2", "id", "other"]
@@ -189,10 +189,10 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("redis.pcall('SETRANGE', KEYS[1], 2e6, 'x')", "maximum allowed size"),
         ("redis.pcall('HSET', KEYS[1], ('f'):rep(6e5), ('v'):rep(6e5))", "16 KiB"),
         ("redis.pcall('SET', KEYS[1], 1, 'EXAT', 1e12)", "6429"),
-        ("pcall(function() return struct.pack('b', 1) end)", "'struct'"),
+        ("pcall(function() return coroutine.wrap(type) end)", "'coroutine'"),
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
         ("pcall(pcall, redis.setresp, 3)", "RESP2"),
-        ("pcall(rawget, _G, 'struct')", "'struct'"),
+        ("pcall(rawget, _G, 'coroutine')", "'coroutine'"),
         ("local function f() return 1 + f() end xpcall(f, type)", "stack overflow"),
         ("local function f() redis.call('PING') return 1 + f() end pcall(f)", "stack overflow"),
         ("local function f() xpcall(error, f) end f()", "stack overflow"),
@@ -310,7 +310,7 @@ fn a_transaction_is_not_applied_in_part_where_redis_would_apply_all() {
         (&["EVALSHA", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "1", "to"], "NOSCRIPT"),
         (&["SELECT", "1"], "EXECABORT"),
         (&["EVAL", "redis.call('INCRBY', ('to'):rep(600), 10)", "0"], "longer than 1 KiB"),
-        (&["EVAL", "redis.call('SET', KEYS[1], struct.pack('b', 10))", "1", "to"], "'struct'"),
+        (&["EVAL", "redis.call('SET', KEYS[1], type(coroutine))", "1", "to"], "'coroutine'"),
         (&["SETRANGE", "to", "2000000", "10"], "maximum allowed size"),
         (&["HSET", "to", &half, &half], "16 KiB"),
         (&["HSET", "to", "one", &half, "other", &half], "1 MiB of a collection"),

@@ -233,7 +233,7 @@ fn compare_with_valkey(wires: &mut [Wire; 2], seed: u64, lane: fn(&str) -> Strin
         (lane("redis.call('EXISTS',KEYS[1])error('early')"), false),
         (lane("return("), false),
         (lane("redis.call('SET',KEYS[1],8)error('late')"), true),
-        (lane("redis.call('SET',KEYS[1],#struct.pack('b',1))"), true),
+        (lane("redis.call('SET',KEYS[1],type(coroutine))"), true),
         (format!("#!lua\n{}", lane(ADD)), false),
     ];
     let digests = sources.each_ref().map(|(source, _)| digest(&mut wires[1], source));
