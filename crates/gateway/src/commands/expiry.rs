@@ -60,10 +60,12 @@ impl Clock {
         deadline_ms.saturating_sub(origin_ms).div_ceil(self.unit_ms as u64) as i64
     }
 
-    /// A deadline in Unix milliseconds. Any time before 1970 comes out as 0.
+    /// A deadline in Unix milliseconds. Any time before 1970 comes out as 0. So does a time to live that is not positive:
+    /// it is over at once, though some clocks have not reached `now_ms` yet.
     pub fn deadline_ms(self, time: i64, now_ms: u64, command: &[u8]) -> Result<u64, Reply> {
         match time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add(self.origin_ms(now_ms))) {
-            Some(deadline_ms @ ..=DEADLINE_MS_MAX) => Ok(deadline_ms.max(0) as u64),
+            Some(_) if time <= 0 => Ok(0),
+            Some(deadline_ms @ ..=DEADLINE_MS_MAX) => Ok(deadline_ms as u64),
             // Beyond this it overflows once the present time is added.
             Some(deadline_ms) if !self.from_now || deadline_ms < i64::MAX - DEADLINE_MS_MAX => Err(TOO_LATE),
             _ => Err(invalid_time(command)),
@@ -151,4 +153,10 @@ pub fn persist(draft: &mut Draft, words: &[Bytes]) -> Answer {
         set_own_deadline(draft, &words[1], None)?;
     }
     Ok(expiring.into())
+}
+
+#[test]
+fn a_time_to_live_that_is_not_positive_is_over_by_every_clock() {
+    let deadline_ms = |time| Clock::MILLISECONDS.deadline_ms(time, 5000, b"pexpire");
+    assert_eq!([-1, 0, 1].map(deadline_ms), [0, 0, 5001].map(Ok));
 }
