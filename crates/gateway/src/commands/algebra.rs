@@ -141,10 +141,10 @@ fn combine(
     }
 }
 
-/// The size of an intersection, up to a limit unless that is 0.
-fn count_common(draft: &mut Draft, operands: Vec<Operand>, limit: u64) -> Answer {
+/// The size of the result, up to a limit unless that is 0.
+fn count_result(draft: &mut Draft, operation: Operation, operands: Vec<Operand>, limit: u64) -> Answer {
     let limit = if limit == 0 { u64::MAX } else { limit };
-    let found = combine(draft, Operation::Intersection, operands, sum, limit)?;
+    let found = combine(draft, operation, operands, sum, limit)?;
     Ok(collections::number(limit.min(found.len() as u64)))
 }
 
@@ -162,17 +162,22 @@ pub fn store_sets(draft: &mut Draft, words: &[Bytes], operation: Operation) -> A
     collections::store(draft, &words[1], members.len(), |new| Set::open(new)?.add(&members))
 }
 
-/// SINTERCARD.
-pub fn count_sets(draft: &mut Draft, words: &[Bytes]) -> Answer {
+/// SINTERCARD, SUNIONCARD or SDIFFCARD.
+pub fn count_sets(draft: &mut Draft, words: &[Bytes], operation: Operation) -> Answer {
     let count = at_least(1, &words[1], "ERR numkeys should be greater than 0")?;
     let too_many = Reply::fixed_error("ERR Number of keys can't be greater than number of args");
     let (keys, options) = words[2..].split_at_checked(count as usize).ok_or(too_many)?;
-    let limit = options.chunks(2).try_fold(0, |_, option| match option {
-        [name, limit] if &option_name(name)[..] == b"limit" => at_least(0, limit, NEGATIVE_LIMIT),
-        _ => Err(Reply::SYNTAX),
-    })?;
+    let (mut limit, mut options) = (0, options.iter());
+    while let Some(option) = options.next() {
+        match &option_name(option)[..] {
+            b"limit" => limit = at_least(0, options.next().ok_or(Reply::SYNTAX)?, NEGATIVE_LIMIT)?,
+            // The exact count will do.
+            b"approx" if operation == Operation::Union => {}
+            _ => return Err(Reply::SYNTAX),
+        }
+    }
     let operands = operands(draft, keys, false)?;
-    count_common(draft, operands, limit)
+    count_result(draft, operation, operands, limit)
 }
 
 /// Any of the commands that combine sorted sets.
@@ -214,7 +219,7 @@ pub fn sorted(draft: &mut Draft, words: &[Bytes], operation: Operation, output: 
         }
     }
     if output == Output::Counted {
-        return count_common(draft, operands, limit);
+        return count_result(draft, operation, operands, limit);
     }
     let mut members = combine(draft, operation, operands, aggregate, u64::MAX)?;
     if output == Output::Stored {

@@ -11,7 +11,7 @@ use types::{Collection, Draw, Error, Order, Page, Result as Typed};
 use crate::draft::Draft;
 use crate::glob::{self, Glob};
 use crate::reply::{Answer, Form, Listing, Reply, integer};
-use crate::words::{option_name, parse_cursor, parse_integer};
+use crate::words::{lowercase, option_name, parse_cursor, parse_integer};
 
 /// How the error begins for a limit that Redis lacks.
 pub const LIMIT: &str = "ERR beyond a limit: ";
@@ -207,27 +207,48 @@ pub fn scan<T>(
 ) -> Answer {
     let cursor = parse_cursor(&words[2]).ok_or(Reply::BAD_CURSOR)?;
     // Redis looks at the options only if the key is there, and of the right type.
-    let options = scan_options(if draft.contains(&words[1]) { &words[3..] } else { &[] });
-    let Page { next, items } = page(draft, cursor, options.as_ref().map_or(1, |(count, _)| *count))?;
-    let pattern = options?.1.filter(|_| draft.spend(glob::COST_BYTES));
+    let options = ScanOptions::parse(&words[0], if draft.contains(&words[1]) { &words[3..] } else { &[] });
+    let Page { next, items } = page(draft, cursor, options.as_ref().map_or(1, |options| options.count))?;
+    let ScanOptions { pattern, with_values, .. } = options?;
+    let pattern = pattern.filter(|_| draft.spend(glob::COST_BYTES));
     let pattern = pattern.map(|pattern| Glob::new(pattern)).transpose()?;
     // This stands for the time that matching takes.
     let mut matches =
         |member: &[u8]| pattern.as_ref().is_none_or(|it| draft.spend(4 * member.len()) && it.matches(member));
     let found = items.into_iter().map(words_of).filter(|(member, _)| matches(member));
-    let found = bulks(found.flat_map(|(member, value)| [Some(member), value]).flatten());
+    let found =
+        bulks(found.flat_map(|(member, value)| [Some(member), value.filter(|_| with_values)]).flatten());
     Ok(Reply::Array(vec![Reply::bulk(next.to_string()), Reply::Array(found)]))
 }
 
-fn scan_options(options: &[Bytes]) -> Result<(u64, Option<&Bytes>), Reply> {
-    let (mut count, mut pattern) = (10, None);
-    for option in options.chunks(2) {
-        let [name, operand] = option else { return Err(Reply::SYNTAX) };
-        match &option_name(name)[..] {
-            b"count" if integer(operand)? > 0 => count = integer(operand)? as u64,
-            b"match" => pattern = Some(operand),
-            _ => return Err(Reply::SYNTAX),
+struct ScanOptions<'a> {
+    count: u64,
+    pattern: Option<&'a Bytes>,
+    with_values: bool,
+}
+
+impl<'a> ScanOptions<'a> {
+    fn parse(command: &[u8], words: &'a [Bytes]) -> Result<ScanOptions<'a>, Reply> {
+        let (mut options, mut words) =
+            (ScanOptions { count: 10, pattern: None, with_values: true }, words.iter());
+        while let Some(name) = words.next() {
+            let mut operand = || words.next().ok_or(Reply::SYNTAX);
+            match (&option_name(name)[..], &lowercase(command)[..]) {
+                (b"count", _) => {
+                    let count @ 1.. = integer(operand()?)? else { return Err(Reply::SYNTAX) };
+                    options.count = count as u64;
+                }
+                (b"match", _) => options.pattern = Some(operand()?),
+                (b"novalues", b"hscan") | (b"noscores", b"zscan") => options.with_values = false,
+                (b"novalues", _) => {
+                    return Err(Reply::fixed_error("ERR NOVALUES option can only be used in HSCAN"));
+                }
+                (b"noscores", _) => {
+                    return Err(Reply::fixed_error("ERR NOSCORES option can only be used in ZSCAN"));
+                }
+                _ => return Err(Reply::SYNTAX),
+            }
         }
+        Ok(options)
     }
-    Ok((count, pattern))
 }

@@ -56,7 +56,9 @@ fn own_event(command: &str, words: &[Bytes], Effect { key, after, .. }: &Effect)
         "rename" | "renamenx" => (GENERIC, if is_first { "rename_from" } else { "rename_to" }),
         "copy" => (GENERIC, "copy_to"),
         "restore" => (GENERIC, command),
-        "set" | "setnx" | "setex" | "psetex" | "getset" | "mset" | "msetnx" | "bitop" => (STRING, "set"),
+        "set" | "setnx" | "setex" | "psetex" | "getset" | "mset" | "msetex" | "msetnx" | "bitop" => {
+            (STRING, "set")
+        }
         "incr" | "decr" | "incrby" | "decrby" => (STRING, "incrby"),
         "append" | "setrange" | "incrbyfloat" => (STRING, command),
         "setbit" | "bitfield" => (STRING, "setbit"),

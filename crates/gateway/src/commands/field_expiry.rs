@@ -127,17 +127,22 @@ struct Options<'a> {
     fate: Option<Fate>,
     /// Whether all fields must be there, or none.
     must_exist: Option<bool>,
+    /// The same for the key.
+    key_must_exist: Option<bool>,
     fields: &'a [Bytes],
 }
 
 impl<'a> Options<'a> {
     fn parse(draft: &mut Draft, words: &'a [Bytes], sets: bool) -> Result<Options<'a>, Reply> {
-        let (mut fate, mut must_exist, mut rest) = (None, None, &words[2..]);
+        let (mut fate, mut must_exist, mut key_must_exist, mut rest) = (None, None, None, &words[2..]);
         while let [name, operand, ..] = rest {
             let name = &option_name(name)[..];
             match (name, Clock::of_option(name)) {
                 (b"fields", _) => break,
                 (b"fnx" | b"fxx", _) if sets && must_exist.is_none() => must_exist = Some(name == b"fxx"),
+                (b"nx" | b"xx", _) if sets && key_must_exist.is_none() => {
+                    key_must_exist = Some(name == b"xx")
+                }
                 (b"keepttl", _) if sets && fate.is_none() => fate = Some(Fate::Keep),
                 (b"persist", _) if !sets && fate.is_none() => fate = Some(Fate::Until(None)),
                 (_, Some(clock)) if fate.is_none() => {
@@ -147,7 +152,7 @@ impl<'a> Options<'a> {
             }
             rest = &rest[1..];
         }
-        Ok(Options { fate, must_exist, fields: fields(rest, 1 + u64::from(sets))? })
+        Ok(Options { fate, must_exist, key_must_exist, fields: fields(rest, 1 + u64::from(sets))? })
     }
 }
 
@@ -179,7 +184,12 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn set_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let Options { fate, must_exist, fields } = Options::parse(draft, words, true)?;
+    let Options { fate, must_exist, key_must_exist, fields } = Options::parse(draft, words, true)?;
+    if let Some(must_exist) = key_must_exist
+        && must_exist != (read(draft, &words[1], |hash| hash.count())? > 0)
+    {
+        return Ok(false.into());
+    }
     let (pairs, names) = (fields.as_chunks().0, Vec::from_iter(fields.iter().step_by(2)));
     let is_set = change(draft, &words[1], |hash| {
         if let Some(must_exist) = must_exist

@@ -1,9 +1,10 @@
-//! The numbers of INCRBYFLOAT and HINCRBYFLOAT.
+//! The numbers of INCRBYFLOAT, HINCRBYFLOAT and INCREX.
 //!
 //! Redis adds them as C's `long double`, which has 64 significant bits on x86-64, and stores 17 decimal places of the
 //! sum. Rust has no such type. So this computes exactly, and rounds wherever C does.
 
 use std::array;
+use std::cmp::Ordering;
 
 use bytes::Bytes;
 
@@ -20,7 +21,7 @@ const FRACTION_BITS: usize = 256;
 /// Enough for a sum of two terms, times 10^17.
 const LIMBS: usize = 21;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Float {
     /// It has the sign, and may be infinite.
     rough: f64,
@@ -28,6 +29,8 @@ pub struct Float {
 }
 
 impl Float {
+    pub const INFINITY: Float = Float { rough: f64::INFINITY, size: Fixed([0; LIMBS]) };
+
     pub fn parse(word: &[u8]) -> Result<Float, Reply> {
         let short = Some(word).filter(|word| word.len() <= FLOAT_BYTES_MAX);
         let text = short.and_then(|word| str::from_utf8(word).ok()).unwrap_or_default();
@@ -50,20 +53,52 @@ impl Float {
         self.rough.is_infinite()
     }
 
+    pub fn negated(self) -> Float {
+        Float { rough: -self.rough, ..self }
+    }
+
     /// The sum, as text.
     pub fn plus(self, other: Float) -> Result<Bytes, Reply> {
+        self.sum(other).map(Float::text)
+    }
+
+    pub fn sum(self, other: Float) -> Result<Float, Reply> {
         if self.is_infinite() || other.is_infinite() {
             return Err(Reply::fixed_error("ERR increment would produce NaN or Infinity"));
         } else if (self.rough + other.rough).is_infinite() {
             return Err(BEYOND_FLOATS);
         }
-        let is_less = self.size.0.iter().rev().lt(other.size.0.iter().rev());
-        let (large, small) = if is_less { (other, self) } else { (self, other) };
+        let (large, small) =
+            if self.size.compare(&other.size).is_lt() { (other, self) } else { (self, other) };
         let is_negative = large.rough < 0.0;
         let subtracts = is_negative != (small.rough < 0.0);
         let term = if subtracts { Fixed(small.size.0.map(|limb| !limb)) } else { small.size };
-        let digits = large.size.plus(term, subtracts).to_long_double().to_decimal();
-        Ok(if is_negative && digits != "0" { format!("-{digits}") } else { digits }.into())
+        let size = large.size.plus(term, subtracts).to_long_double();
+        // Terms that differ only beyond the bits of a double must not lose the sign of their sum.
+        let least = if size.0 == [0; LIMBS] { 0.0 } else { f64::MIN_POSITIVE };
+        Ok(Float { rough: (self.rough + other.rough).abs().max(least).copysign(large.rough), size })
+    }
+
+    /// It must be finite.
+    pub fn text(self) -> Bytes {
+        let digits = self.size.to_decimal();
+        if self.rough < 0.0 && digits != "0" { format!("-{digits}") } else { digits }.into()
+    }
+}
+
+impl PartialEq for Float {
+    fn eq(&self, other: &Float) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
+}
+
+impl PartialOrd for Float {
+    fn partial_cmp(&self, other: &Float) -> Option<Ordering> {
+        match [self, other].map(|it| (it.is_infinite(), it.rough < 0.0)) {
+            [(false, false), (false, false)] => Some(self.size.compare(&other.size)),
+            [(false, true), (false, true)] => Some(other.size.compare(&self.size)),
+            _ => self.rough.partial_cmp(&other.rough),
+        }
     }
 }
 
@@ -93,6 +128,10 @@ impl Fixed {
         number.0[0] |= u64::from(is_inexact);
         (start..point).for_each(|index| multiply_and_add(&mut number.0[Self::ONES..], 10, digit(index)));
         number
+    }
+
+    fn compare(&self, other: &Fixed) -> Ordering {
+        self.0.iter().rev().cmp(other.0.iter().rev())
     }
 
     fn plus(self, other: Fixed, carry: bool) -> Fixed {

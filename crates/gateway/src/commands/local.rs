@@ -58,6 +58,14 @@ pub fn wait(_: &mut Session, words: &[Bytes]) -> Answer {
     }
 }
 
+/// WAITAOF. An acknowledged write is on the disks of two boxes, which count as the server and one replica.
+pub fn wait_for_disks(session: &mut Session, words: &[Bytes]) -> Answer {
+    if !(0..=1).contains(&integer(&words[1])?) {
+        return Err(Reply::fixed_error("ERR value is out of range, value must between 0 and 1"));
+    }
+    Ok(Reply::Array(vec![Reply::Integer(1), wait(session, &words[1..])?]))
+}
+
 pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {
     if integer(&words[1])? == 0 { Ok(Reply::OK) } else { Err(NO_SUCH_DATABASE) }
 }

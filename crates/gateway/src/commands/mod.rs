@@ -6,8 +6,10 @@
 mod algebra;
 mod bits;
 pub mod blocking;
+mod bounded;
 pub mod cluster;
 mod collections;
+mod conditions;
 pub mod config;
 mod dump;
 mod events;
@@ -22,6 +24,7 @@ pub mod info;
 pub mod inspect;
 pub mod keyspace;
 mod kill;
+mod lcs;
 mod lists;
 pub mod local;
 mod objects;
@@ -122,6 +125,8 @@ pub enum Keys {
     NumberedSecond,
     /// A key, and then as [`Numbered`](Keys::Numbered).
     FirstAndNumbered,
+    /// The first says how many pairs of a key and a value follow.
+    NumberedPairs,
     /// As in SORT: the first, and the one after the option STORE.
     FirstAndStore,
     /// As in GEORADIUS: the same, or after STOREDIST. The options begin at this place.
@@ -188,6 +193,7 @@ pub static COMMANDS: &[Command] = &[
     read("mget", -2, strings::get_many).on_keys(1),
     write("mset", -3, strings::set_many).on_keys(2),
     write("msetnx", -3, strings::set_if_absent).on_keys(2),
+    write("msetex", -4, strings::set_many_expiring).with_keys(Keys::NumberedPairs),
     write("append", 3, strings::append),
     read("strlen", 2, strings::length),
     read("getrange", 4, strings::get_range),
@@ -198,6 +204,9 @@ pub static COMMANDS: &[Command] = &[
     write("incrby", 3, strings::increment),
     write("decrby", 3, strings::increment),
     write("incrbyfloat", 3, strings::increment_float),
+    write("increx", -2, bounded::increment),
+    read("digest", 2, conditions::digest),
+    read("lcs", -3, lcs::lcs).with_keys(Keys::FirstTwo),
     read("getbit", 3, bits::get),
     write("setbit", 4, bits::set),
     read("bitcount", -2, bits::count),
@@ -207,7 +216,8 @@ pub static COMMANDS: &[Command] = &[
     write("bitop", -4, bits::combine).with_keys(Keys::FromSecond),
     write("del", -2, strings::delete).on_keys(1),
     write("unlink", -2, strings::delete).on_keys(1),
-    write("delifeq", 3, strings::delete_if_equal),
+    write("delifeq", 3, conditions::delete_if_equal),
+    write("delex", -2, conditions::delete_if),
     read("exists", -2, strings::exists).on_keys(1),
     read("touch", -2, strings::exists).on_keys(1),
     read("type", 2, objects::kind),
@@ -288,7 +298,11 @@ pub static COMMANDS: &[Command] = &[
     write("sunionstore", -3, |draft, words| algebra::store_sets(draft, words, Union)).on_keys(1),
     write("sinterstore", -3, |draft, words| algebra::store_sets(draft, words, Intersection)).on_keys(1),
     write("sdiffstore", -3, |draft, words| algebra::store_sets(draft, words, Difference)).on_keys(1),
-    read("sintercard", -3, algebra::count_sets).with_keys(Keys::Numbered),
+    read("sintercard", -3, |draft, words| algebra::count_sets(draft, words, Intersection))
+        .with_keys(Keys::Numbered),
+    read("sunioncard", -3, |draft, words| algebra::count_sets(draft, words, Union)).with_keys(Keys::Numbered),
+    read("sdiffcard", -3, |draft, words| algebra::count_sets(draft, words, Difference))
+        .with_keys(Keys::Numbered),
     write("zadd", -4, |draft, words| sorted_sets::add(draft, words, false)),
     write("zincrby", 4, |draft, words| sorted_sets::add(draft, words, true)),
     write("zrem", -3, sorted_sets::remove),
@@ -371,6 +385,8 @@ pub static COMMANDS: &[Command] = &[
     write("xadd", -5, streams::entries::add),
     write("xtrim", -4, streams::entries::trim),
     write("xdel", -3, streams::entries::remove),
+    write("xdelex", -5, |draft, words| streams::entries::remove_each(draft, words, None)),
+    write("xackdel", -6, |draft, words| streams::entries::remove_each(draft, words, Some(&words[2]))),
     write("xsetid", -3, streams::entries::set_history),
     read("xlen", 2, streams::entries::length),
     read("xrange", -4, |draft, words| streams::entries::range(draft, words, Ascending)),
@@ -441,6 +457,7 @@ pub static COMMANDS: &[Command] = &[
     command("auth", -2, Action::Local(local::auth)),
     command("role", 1, Action::Local(inspect::role)),
     command("wait", 3, Action::Local(local::wait)),
+    command("waitaof", 4, Action::Local(local::wait_for_disks)),
     command("select", 2, Action::Local(local::select)),
     command("client", -2, Action::Local(inspect::client)),
     command("slowlog", -2, Action::Local(inspect::slow_log)),
@@ -515,7 +532,7 @@ fn describe(command: &Command) -> Reply {
                 Keys::FirstTwo => (vec![access], [1, 2, 1]),
                 Keys::Every { step } => (vec![access], [1, last, step as i64]),
                 Keys::AllButLast => (vec![access], [1, -2, 1]),
-                Keys::Numbered | Keys::NumberedSecond | Keys::Streams => {
+                Keys::Numbered | Keys::NumberedSecond | Keys::NumberedPairs | Keys::Streams => {
                     (vec![access, "movablekeys"], [0; 3])
                 }
                 Keys::FirstAndNumbered | Keys::FirstAndStore | Keys::FirstAndRadiusStore { .. } => {
@@ -593,6 +610,7 @@ impl Request {
             Some(Keys::FromSecond) => (&words[2..], 1, None),
             Some(Keys::FirstTwo) => (&words[1..3], 1, None),
             Some(Keys::Numbered) => (numbered(1), 1, None),
+            Some(Keys::NumberedPairs) => (strings::numbered_pairs(words).unwrap_or_default().0, 2, None),
             Some(Keys::FirstAndNumbered) => (numbered(2), 1, Some(&words[1])),
             Some(Keys::FirstAndStore) => {
                 (sort::target(words).map_or(&[][..], std::slice::from_ref), 1, Some(&words[1]))

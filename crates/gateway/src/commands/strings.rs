@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use client::{Expiry, VALUE_BYTES_MAX, ValueKind};
 
+use super::collections::at_least;
+use super::conditions::Comparison;
 use super::expiry::{Clock, set_deadline};
 use super::floats::Float;
 use crate::draft::{Draft, Value};
@@ -20,7 +22,25 @@ const TOO_LONG_FOR_REDIS: Reply =
 enum Only<'a> {
     Absent,
     Present,
-    Equal(&'a Bytes),
+    If(Comparison<'a>),
+}
+
+impl Only<'_> {
+    fn allows(self, draft: &mut Draft, key: &[u8]) -> Result<bool, Reply> {
+        match self {
+            Only::Absent => Ok(!draft.contains(key)),
+            Only::Present => Ok(draft.contains(key)),
+            Only::If(comparison) => comparison.holds(draft, key),
+        }
+    }
+}
+
+/// A command that takes [`Options`].
+#[derive(Clone, Copy)]
+enum Taker {
+    Set,
+    SetMany,
+    Get,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +50,7 @@ enum Lifetime<'a> {
     Until(Clock, &'a Bytes),
 }
 
-/// The options of SET, or of GETEX.
+/// The options of SET, MSETEX or GETEX.
 #[derive(Default)]
 struct Options<'a> {
     only: Option<Only<'a>>,
@@ -40,7 +60,7 @@ struct Options<'a> {
 
 impl<'a> Options<'a> {
     /// As in Redis, an option may be repeated but not contradicted.
-    fn parse(words: &'a [Bytes], for_set: bool) -> Result<Options<'a>, Reply> {
+    fn parse(words: &'a [Bytes], taker: Taker) -> Result<Options<'a>, Reply> {
         let mut options = Options::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
@@ -50,16 +70,19 @@ impl<'a> Options<'a> {
                 (Some(Lifetime::Until(old, _)), Lifetime::Until(new, _)) => old == new,
                 (old, new) => old.is_none_or(|old| old == new),
             };
-            let agrees = match (&option_name(word)[..], for_set) {
-                (b"nx", true) => only(Only::Absent),
-                (b"xx", true) => only(Only::Present),
-                (b"ifeq", true) => options.only.replace(Only::Equal(operand()?)).is_none(),
-                (b"get", true) => {
+            let agrees = match (&option_name(word)[..], taker) {
+                (b"nx", Taker::Set | Taker::SetMany) => only(Only::Absent),
+                (b"xx", Taker::Set | Taker::SetMany) => only(Only::Present),
+                (name @ [b'i', b'f', ..], Taker::Set) => {
+                    let comparison = Comparison::of_option(name, operand()?).ok_or(Reply::SYNTAX)?;
+                    options.only.replace(Only::If(comparison)).is_none()
+                }
+                (b"get", Taker::Set) => {
                     options.get = true;
                     true
                 }
-                (b"keepttl", true) => lifetime(Lifetime::Keep),
-                (b"persist", false) => lifetime(Lifetime::Forever),
+                (b"keepttl", Taker::Set | Taker::SetMany) => lifetime(Lifetime::Keep),
+                (b"persist", Taker::Get) => lifetime(Lifetime::Forever),
                 (other, _) => {
                     lifetime(Lifetime::Until(Clock::of_option(other).ok_or(Reply::SYNTAX)?, operand()?))
                 }
@@ -82,6 +105,19 @@ impl<'a> Options<'a> {
         self.deadline_ms(clock.read(draft), command)
     }
 
+    fn put(&self, draft: &mut Draft, command: &[u8], key: &[u8], value: &Bytes) -> Result<(), Reply> {
+        let deadline_ms = match self.lifetime {
+            Some(Lifetime::Keep) => super::hashes::own_deadline(draft, key)?,
+            _ => self.deadline_in(draft, command)?,
+        };
+        // Even if the key is gone at once, for a WATCH must notice the write.
+        draft.put(key, value.clone(), deadline_ms);
+        if draft.has_passed(deadline_ms) {
+            draft.delete(key);
+        }
+        Ok(())
+    }
+
     fn deadline_ms(&self, now_ms: u64, command: &[u8]) -> Result<Option<u64>, Reply> {
         let Some(Lifetime::Until(clock, time)) = self.lifetime else { return Ok(None) };
         clock.positive_deadline_ms(time, now_ms, command).map(Some)
@@ -90,7 +126,7 @@ impl<'a> Options<'a> {
 
 /// If this SET neither depends on the old value nor reports it, and so is a plain put: its expiry.
 pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Expiry> {
-    let options = Options::parse(&words[3..], true).ok().filter(Options::is_blind)?;
+    let options = Options::parse(&words[3..], Taker::Set).ok().filter(Options::is_blind)?;
     let Some(Lifetime::Until(clock, _)) = options.lifetime else { return Some(Expiry::Never) };
     clock.expiry(options.deadline_ms(now_ms, &words[0]).ok()??, now_ms)
 }
@@ -110,28 +146,13 @@ pub fn get(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn set(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let options = Options::parse(&words[3..], true)?;
+    let options = Options::parse(&words[3..], Taker::Set)?;
     // A bad time is an error in any case. But a SET that loses needs no clock, and is answered sooner without.
     options.deadline_ms(0, &words[0])?;
-    if options.get || matches!(options.only, Some(Only::Equal(_))) {
-        draft.require_kind(&words[1], ValueKind::STRING)?;
-    }
-    let old = if options.is_blind() { None } else { draft.get(&words[1]) };
-    let allowed = options.only.is_none_or(|only| match only {
-        Only::Absent => old.is_none(),
-        Only::Present => old.is_some(),
-        Only::Equal(value) => old.as_ref().is_some_and(|old| old.bytes == value),
-    });
+    let old = if options.get { draft.get_string(&words[1])? } else { None };
+    let allowed = options.only.map_or(Ok(true), |only| only.allows(draft, &words[1]))?;
     if allowed {
-        let deadline_ms = match options.lifetime {
-            Some(Lifetime::Keep) => super::hashes::own_deadline(draft, &words[1])?,
-            _ => options.deadline_in(draft, &words[0])?,
-        };
-        // Even if the key is gone at once, for a WATCH must notice the write.
-        draft.put(&words[1], words[2].clone(), deadline_ms);
-        if draft.has_passed(deadline_ms) {
-            draft.delete(&words[1]);
-        }
+        options.put(draft, &words[0], &words[1], &words[2])?;
     }
     Ok(match (options.get, allowed) {
         (true, _) => bulk_or_nil(old),
@@ -160,7 +181,7 @@ pub fn get_and_delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn get_and_expire(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let options = Options::parse(&words[2..], false)?;
+    let options = Options::parse(&words[2..], Taker::Get)?;
     options.deadline_ms(0, &words[0])?;
     let Some(item) = draft.get_string(&words[1])? else { return Ok(Reply::Nil) };
     if options.lifetime.is_some() {
@@ -192,6 +213,28 @@ pub fn pairs(words: &[Bytes]) -> Result<&[[Bytes; 2]], Reply> {
 pub fn set_many(draft: &mut Draft, words: &[Bytes]) -> Answer {
     pairs(words)?.iter().for_each(|[key, value]| draft.put(key, value.clone(), None));
     Ok(Reply::OK)
+}
+
+/// The keys and values of MSETEX, and its options.
+pub fn numbered_pairs(words: &[Bytes]) -> Result<(&[Bytes], &[Bytes]), Reply> {
+    const BAD_COUNT: &str = "ERR invalid numkeys value or out of range";
+    let count =
+        i32::try_from(at_least(1, &words[1], BAD_COUNT)?).map_err(|_| Reply::fixed_error(BAD_COUNT))?;
+    words[2..].split_at_checked(2 * count as usize).ok_or(Reply::SYNTAX)
+}
+
+/// MSETEX. It sets all keys or none.
+pub fn set_many_expiring(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    let (pairs, options) = numbered_pairs(words)?;
+    let (pairs, options) = (pairs.as_chunks().0, Options::parse(options, Taker::SetMany)?);
+    options.deadline_ms(0, &words[0])?;
+    for [key, _] in pairs {
+        if !options.only.map_or(Ok(true), |only| only.allows(draft, key))? {
+            return Ok(false.into());
+        }
+    }
+    pairs.iter().try_for_each(|[key, value]| options.put(draft, &words[0], key, value))?;
+    Ok(true.into())
 }
 
 /// SETNX and MSETNX.
@@ -274,11 +317,6 @@ pub fn increment_float(draft: &mut Draft, words: &[Bytes]) -> Answer {
 
 pub fn delete(draft: &mut Draft, words: &[Bytes]) -> Answer {
     Ok(Reply::Integer(words[1..].iter().filter(|key| draft.delete(key)).count() as i64))
-}
-
-pub fn delete_if_equal(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let equal = draft.get_string(&words[1])?.is_some_and(|item| item.bytes == words[2]);
-    Ok((equal && draft.delete(&words[1])).into())
 }
 
 pub fn exists(draft: &mut Draft, words: &[Bytes]) -> Answer {

@@ -117,6 +117,8 @@ fn a_call_whose_arguments_make_it_slow_is_not_made() {
         many("ARGV[1]") + " math.min(unpack(many))",
         many("ARGV[1]") + " string.char(unpack(many))",
         many("ARGV[1]") + " local _ = ('%d'):rep(1000):format(unpack(many))",
+        many("ARGV[1]") + " struct.pack(('d'):rep(1000), unpack(many))",
+        many("ARGV[1]") + " struct.pack(('c0'):rep(1000), unpack(many))",
         many("1e308") + " string.format(('%f'):rep(1000), unpack(many))",
         // Each hole that moves makes Lua count the whole array again.
         "table.insert({ [0.5] = 1, ARGV[1]:byte(1, 7900) }, -240000, 1)".into(),

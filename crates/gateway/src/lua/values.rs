@@ -65,6 +65,10 @@ pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
         Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) | Reply::Couples(items) => {
             from_replies(lua, items)
         }
+        Reply::Map(pairs) => from_replies(
+            lua,
+            &Vec::from_iter(pairs.iter().flat_map(|(name, it)| [Reply::bulk(*name), it.clone()])),
+        ),
         Reply::Sections(items) => {
             let couples = mlua::Result::<Vec<_>>::from_iter(items.chunks(2).map(|it| from_replies(lua, it)))?;
             lua.create_sequence_from(couples).map(Value::Table)

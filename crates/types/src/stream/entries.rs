@@ -4,6 +4,7 @@
 //! header   type | length | first id | last id | highest deleted id | entries added | numbers given to groups and consumers
 //! ```
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range, RangeBounds};
 
 use tree::{Pair, gather};
@@ -135,7 +136,7 @@ impl<'a> Stream<'a> {
     /// Fails if that contradicts the entries.
     pub fn set_history(&mut self, history: History) -> Result<()> {
         ensure(
-            self.id_at(Order::Descending.narrow(self.all_ranks(), 0, 1))? <= Some(history.last_id),
+            self.newest_id()? <= Some(history.last_id),
             Error::Refused("The ID specified in XSETID is smaller than the target stream top item"),
         )?;
         ensure(
@@ -233,26 +234,38 @@ impl<'a> Stream<'a> {
         Some(self.header.first_id).filter(|_| !self.is_empty())
     }
 
-    fn id_at(&self, rank: Range<u64>) -> Result<Option<Id>> {
-        Ok(self.collection.walk(rank, Order::Ascending, false, |key, _| Reader(key).id())?.pop())
+    pub(super) fn ids_at(&self, ranks: Range<u64>) -> Result<Vec<Id>> {
+        self.collection.walk(ranks, Order::Ascending, false, |key, _| Reader(key).id())
+    }
+
+    pub(super) fn id_at(&self, rank: Range<u64>) -> Result<Option<Id>> {
+        Ok(self.ids_at(rank)?.pop())
+    }
+
+    /// The id of the newest entry.
+    pub fn newest_id(&self) -> Result<Option<Id>> {
+        self.id_at(Order::Descending.narrow(self.all_ranks(), 0, 1))
     }
 
     /// Removes entries, and says how many were there. Those that are pending stay so.
     pub fn remove(&mut self, ids: &[Id]) -> Result<u64> {
-        let mut ids = self.distinct(ids)?;
-        let mut found = gather::<_, Vec<bool>>(ids.iter().map(|&id| self.contains(id)))?.into_iter();
-        ids.retain(|_| found.next() == Some(true));
+        let ids = Vec::from_iter(self.present_among(ids)?);
         let (Some(&highest), mut header) = (ids.last(), self.header) else { return Ok(0) };
         header.len = header.len.checked_sub(ids.len() as u64).ok_or(Error::MALFORMED)?;
         if ids[0] == header.first_id {
-            let oldest = Order::Ascending.narrow(self.all_ranks(), 0, ids.len() as u64 + 1);
-            let oldest = self.collection.walk(oldest, Order::Ascending, false, |key, _| Reader(key).id())?;
+            let oldest = self.ids_at(Order::Ascending.narrow(self.all_ranks(), 0, ids.len() as u64 + 1))?;
             header.first_id =
                 oldest.into_iter().find(|id| ids.binary_search(id).is_err()).unwrap_or_default();
         }
         header.history.max_deleted_id = header.history.max_deleted_id.max(highest);
         self.write(header, ids.iter().map(|&id| Write::removal(key_of(id))).collect())?;
         Ok(ids.len() as u64)
+    }
+
+    pub(super) fn present_among(&self, ids: &[Id]) -> Result<BTreeSet<Id>> {
+        let ids = self.distinct(ids)?;
+        let found: Vec<bool> = gather(ids.iter().map(|&id| self.contains(id)))?;
+        Ok(ids.into_iter().zip(found).filter_map(|(id, is_present)| is_present.then_some(id)).collect())
     }
 
     /// In order and each once. It pays for a search of each.
@@ -277,7 +290,7 @@ impl<'a> Stream<'a> {
         self.remove_oldest(count.saturating_sub(spared))
     }
 
-    fn excess(&self, keep: Keep) -> Result<u64> {
+    pub(super) fn excess(&self, keep: Keep) -> Result<u64> {
         let kept = match keep {
             Keep::Last(count) => count,
             Keep::From(id) => self.ranks(id..)?.count() as u64,
@@ -285,7 +298,7 @@ impl<'a> Stream<'a> {
         Ok(self.len().saturating_sub(kept))
     }
 
-    fn remove_oldest(&mut self, count: u64) -> Result<u64> {
+    pub(super) fn remove_oldest(&mut self, count: u64) -> Result<u64> {
         if count == 0 {
             return Ok(0);
         }

@@ -29,8 +29,10 @@ mod entries;
 mod groups;
 mod id;
 mod pending;
+mod references;
 
 pub use entries::{Clock, Entry, History, Keep, Stream};
 pub use groups::{Consumer, Group, Progress};
 pub use id::{Id, NewId};
 pub use pending::{Claim, Pending, Sweep};
+pub use references::{References, Removal};

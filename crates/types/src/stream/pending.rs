@@ -1,6 +1,6 @@
 //! Deliveries to a group's consumers. An entry is **pending** from its delivery until it is acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range, RangeBounds};
 
 use tree::{Pair, gather};
@@ -244,6 +244,13 @@ impl Stream<'_> {
             visit.give(id, old, visit.delivery(old.ok_or(Error::MALFORMED)?.count.saturating_add(1)));
         }
         self.end_visit(visit).map(|()| ids.into_iter().zip(entries).collect())
+    }
+
+    /// Those of these entries that are pending in a group.
+    pub(super) fn pending_among(&self, group: &[u8], ids: &[Id]) -> Result<BTreeSet<Id>> {
+        let (group, ids) = (self.group_record(group)?, self.distinct(ids)?);
+        let found = self.deliveries_of(group, ids.iter().copied())?;
+        Ok(ids.into_iter().zip(found).filter_map(|(id, delivery)| delivery.and(Some(id))).collect())
     }
 
     /// Ends the wait for these entries, and says how many were pending.

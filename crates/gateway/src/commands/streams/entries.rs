@@ -1,17 +1,27 @@
 //! Commands on a stream's entries.
 
 use bytes::Bytes;
-use types::stream::{History, Id, Keep, NewId, Stream};
+use types::stream::{History, Id, Keep, NewId, References, Removal, Stream};
 use types::{Order, Result as Typed};
 
+use super::groups::has_group;
 use super::{NO_KEY, change, floored, history, ids, list, or_all, read};
-use crate::commands::collections::number;
+use crate::commands::collections::{at_least, number};
 use crate::draft::Draft;
 use crate::reply::{Answer, Reply, integer};
 use crate::words::option_name;
 
 fn not_negative(word: &[u8], error: &'static str) -> Result<u64, Reply> {
     integer(word)?.try_into().map_err(|_| Reply::fixed_error(error))
+}
+
+fn references_named(option: &[u8]) -> Option<References> {
+    match option {
+        b"keepref" => Some(References::Keep),
+        b"delref" => Some(References::Drop),
+        b"acked" => Some(References::Respect),
+        _ => None,
+    }
 }
 
 /// The options of XTRIM, and those of XADD.
@@ -21,6 +31,7 @@ struct Options {
     is_rough: bool,
     limit: Option<u64>,
     needs_stream: bool,
+    references: Option<References>,
 }
 
 impl Options {
@@ -56,6 +67,10 @@ impl Options {
                     options.needs_stream = true;
                     rest
                 }
+                (name, _) if options.references.is_none() && references_named(name).is_some() => {
+                    options.references = references_named(name);
+                    rest
+                }
                 _ => break,
             };
         }
@@ -76,12 +91,11 @@ impl Options {
     }
 
     fn trim(&self, stream: &mut Stream) -> Typed<u64> {
-        match self.keep {
-            None => Ok(0),
-            Some(keep) if self.is_rough => {
-                stream.trim_roughly(keep, self.limit.map_or(Self::USUAL_LIMIT, or_all))
-            }
-            Some(keep) => stream.trim(keep),
+        let count_max = if self.is_rough { self.limit.map_or(Self::USUAL_LIMIT, or_all) } else { u64::MAX };
+        match (self.keep, self.references.unwrap_or_default()) {
+            (None, _) => Ok(0),
+            (Some(keep), References::Keep) if self.is_rough => stream.trim_roughly(keep, count_max),
+            (Some(keep), references) => stream.trim_with(keep, count_max, references),
         }
     }
 }
@@ -119,6 +133,61 @@ pub fn remove(draft: &mut Draft, words: &[Bytes]) -> Answer {
     }
     let ids = ids::each(&words[2..])?;
     change(draft, &words[1], |stream| stream.remove(&ids)).map(number)
+}
+
+/// The options of XDELEX and XACKDEL, and the words that are ids.
+fn removal_options(mut words: &[Bytes]) -> Result<(References, &[Bytes]), Reply> {
+    let (mut references, mut ids) = (None, None);
+    while let [name, rest @ ..] = words {
+        words = match (&option_name(name)[..], rest) {
+            (b"ids", [count, rest @ ..]) => {
+                let count = at_least(1, count, "ERR Number of IDs must be a positive integer")?;
+                let mismatch = "ERR The `numids` parameter must match the number of arguments";
+                let (named, rest) =
+                    rest.split_at_checked(count as usize).ok_or(Reply::fixed_error(mismatch))?;
+                ids = Some(named);
+                rest
+            }
+            (name, _) if references.is_none() => {
+                references = Some(references_named(name).ok_or(Reply::SYNTAX)?);
+                rest
+            }
+            _ => return Err(Reply::SYNTAX),
+        };
+    }
+    Ok((references.unwrap_or_default(), ids.ok_or(Reply::fixed_error("ERR IDS option is required"))?))
+}
+
+/// XDELEX, or with a group XACKDEL.
+pub fn remove_each(draft: &mut Draft, words: &[Bytes], group: Option<&Bytes>) -> Answer {
+    let key = &words[1];
+    let has_any = match group {
+        Some(group) => has_group(draft, key, group)?,
+        None => history(draft, key)?.is_some(),
+    };
+    let (references, named) = removal_options(&words[2 + usize::from(group.is_some())..])?;
+    let mut fates = vec![Removal::Absent; named.len()];
+    if has_any {
+        let ids = ids::each(named)?;
+        let is_shorter;
+        (fates, is_shorter) = change(draft, key, |stream| {
+            let len = stream.len();
+            let fates = match group {
+                Some(group) => stream.acknowledge_and_remove(group, &ids, references)?,
+                None => stream.remove_each(&ids, references)?,
+            };
+            Ok((fates, stream.len() < len))
+        })?;
+        if is_shorter {
+            draft.name_event('t', "xdel");
+        }
+    }
+    let code = |fate| match fate {
+        Removal::Absent => -1,
+        Removal::Removed => 1,
+        Removal::Needed => 2,
+    };
+    Ok(Reply::Array(fates.into_iter().map(code).map(Reply::Integer).collect()))
 }
 
 pub fn length(draft: &mut Draft, words: &[Bytes]) -> Answer {

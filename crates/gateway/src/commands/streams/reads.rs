@@ -100,11 +100,16 @@ impl Reading<'_> {
                 Err(no_group(key, group, " in XREADGROUP with GROUP option"))
             }
             (b"$", None) => Ok(Some(history.last_id)),
-            (b"$", Some(_)) => Err(Reply::fixed_error(
-                "ERR The $ ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer \
-                 by specifying a proper ID, or use the > ID to get new messages. The $ ID would just return an empty \
+            (b"+", None) => {
+                let newest = read(draft, key, |stream| stream.newest_id())?;
+                Ok(Some(newest.and_then(Id::previous).unwrap_or_default()))
+            }
+            (&[sign @ (b'$' | b'+')], Some(_)) => Err(Reply::error(format!(
+                "ERR The {0} ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer \
+                 by specifying a proper ID, or use the > ID to get new messages. The {0} ID would just return an empty \
                  result set.",
-            )),
+                char::from(sign)
+            ))),
             (b">", Some(_)) => Ok(None),
             (b">", None) => Err(Reply::fixed_error(
                 "ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.",
@@ -167,11 +172,11 @@ pub fn wait(words: &[Bytes]) -> Option<Wait> {
     places.iter().all(|place| place == ">").then_some(wait)
 }
 
-/// Puts each stream's last id in place of the sign for it.
+/// Puts each stream's last id in place of a sign. With `+` it only comes to that if the stream has no entries.
 fn pin(draft: &mut Draft, words: &mut [Bytes]) {
     let count = keys_and_places(words).0.len();
     for place in words.len() - count..words.len() {
-        if words[place] == "$"
+        if (words[place] == "$" || words[place] == "+")
             && let Ok(history) = history(draft, &words[place - count])
         {
             words[place] = ids::text(history.unwrap_or_default().last_id);

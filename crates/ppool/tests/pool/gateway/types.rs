@@ -1,6 +1,7 @@
 //! Lists, sets, sorted sets, hashes and streams, beside a real Valkey.
 
 mod fields;
+mod newer;
 mod places;
 mod sketches;
 mod streams;
