@@ -141,7 +141,7 @@ fn a_gateway_names_moves_and_deletes_collections_but_shows_none_of_their_bytes()
     wire.expect(
         "TYPE room => +zset \n TYPE large => +hash \n TYPE list => +list \n TYPE set => +set \n TYPE stream => +stream
          DBSIZE => :6 \n KEYS r* => *1 $4 room \n EXISTS room list none => :2 \n MGET list => *1 $-1
-         HINCRBY small seat 1 => :18 \n HLEN large => -ERR the library... \n HSET large f v => -ERR the library...
+         HINCRBY small seat 1 => :18 \n HLEN large => :1000 \n HSET large f v => :1
          SETNX list 2 => :0",
     );
     assert_eq!(block_on(client.hash("small", |hash| hash.get("seat"))), Ok(Some("18".into())));
