@@ -150,7 +150,7 @@ mod tests {
                 .unwrap();
             fs::write(directory.join("src/lib.rs"), code).unwrap();
         }
-        let rules = "circles_allowed_in = []\nlicences = ['MIT']\ntests_may_use = ['high']\n\
+        let rules = "hubs = {}\nlicences = ['MIT']\ntests_may_use = ['high']\n\
             may_use = { low = [], high = ['low'] }";
         Workspace::load(root.path()).unwrap().check(&toml::from_str(rules).unwrap()).unwrap()
     }

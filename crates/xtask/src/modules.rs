@@ -27,13 +27,13 @@ struct Module {
 #[derive(Default)]
 struct Crate(BTreeMap<Words, Module>);
 
-/// The circles in the crate whose root is the file `root`, each like `a -> b -> a`.
-pub fn circles(root: &Path) -> Result<Vec<String>> {
+/// The circles in the crate whose root is the file `root`, each like `a -> b -> a`. What its `hub` imports is left out.
+pub fn circles(root: &Path, hub: Option<&str>) -> Result<Vec<String>> {
     let mut modules = Crate::default();
     modules.add(Words::new(), parse(root)?, root.parent().context("a file is in a directory")?)?;
 
     let mut edges: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
-    for (user, module) in &modules.0 {
+    for (user, module) in modules.0.iter().filter(|(user, _)| hub.is_none_or(|hub| **user != [hub])) {
         for used in module.paths.iter().filter_map(|path| modules.resolve(user, path, 0)) {
             // The two siblings at which their paths part, unless one is inside the other.
             if let Some(level) = user.iter().zip(&used).position(|(left, right)| left != right) {
@@ -210,11 +210,15 @@ mod tests {
 
     /// `a` uses `b`, which has this code and is in a file of its own.
     fn with(code_of_b: &str) -> Vec<String> {
+        with_hub(code_of_b, None)
+    }
+
+    fn with_hub(code_of_b: &str, hub: Option<&str>) -> Vec<String> {
         let directory = tempfile::tempdir().unwrap();
         let root = "pub use a::A; struct Root; mod a { use crate::b::B; } mod b; mod c { use crate::a; }";
         std::fs::write(directory.path().join("lib.rs"), root).unwrap();
         std::fs::write(directory.path().join("b.rs"), code_of_b).unwrap();
-        circles(&directory.path().join("lib.rs")).unwrap()
+        circles(&directory.path().join("lib.rs"), hub).unwrap()
     }
 
     #[test]
@@ -232,6 +236,12 @@ mod tests {
         }
         assert_eq!(with("use crate::c::C;"), ["a -> b -> c -> a"]);
         assert_eq!(with("mod x { use super::y::Y; } mod y { use super::x::X; }"), ["b::x -> b::y -> b::x"]);
+    }
+
+    #[test]
+    fn only_a_circle_through_the_hub_is_allowed() {
+        assert_eq!(with_hub("use crate::a::A;", Some("b")), [""; 0]);
+        assert_eq!(with_hub("use crate::a::A;", Some("c")), ["a -> b -> a"]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use serde::Deserialize;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
-    pub circles_allowed_in: Vec<String>,
+    pub hubs: BTreeMap<String, String>,
     pub licences: Vec<String>,
     pub may_use: BTreeMap<String, Vec<String>>,
     pub tests_may_use: Vec<String>,
