@@ -29,6 +29,8 @@ The deeper searches used to catch most of that. Now the command names such a box
 ## Cost
 
 A box that is down after the command, or fails during the catching up, needs the operator. That includes a pool of three, which used to go on with two. Every recovery makes all replicas catch up.
-With `--lost` on a third box, a move whose word has gone back to "free" is no longer found. Two boxes that hide moves of one partition are not found either, unless their words are damaged.
+With `--lost` on a third box nothing waits, so a move whose word had gone back to "free" gave older values, where the marks had found it. For those partitions the slots of free arrays are now read too.
+A state there from after every move that was followed makes the keys wait for `trust-disk`. An abandoned move can leave such a state, and then costs that wait for nothing.
+The move is missed if its slots have gone back too, or were written only in the generation of another move that was found. Two boxes that hide moves of one partition are not found either, unless their words are damaged.
 
 The scripts that served from two replicas keep their faults, and now demand a refusal or the right answer, and then the right answer after `trust-disk`.

@@ -6,8 +6,9 @@
 //! nothing has been served until then, and later in place of a replica that has not been heard of since.
 //!
 //! An array that may have taken a position, and cannot be given one, is a [`Stray`]. A word that has gone back names an earlier
-//! owner, so the slots must bear it out. If the word says "free", or the slots have gone back too, nothing shows the heir. That is
-//! why a recovered map [believes no two replicas](protocol::Membership::await_comparison).
+//! owner, so the slots must bear it out. If the slots have gone back too, nothing shows the heir. That is why a recovered map
+//! [believes no two replicas](protocol::Membership::await_comparison). Where it must, because the third is given up,
+//! [free arrays are read too](may_hide_heir).
 
 use fabric::{Broken, Flush, Link};
 use futures::future::{try_join, try_join_all};
@@ -129,6 +130,39 @@ pub async fn strays(
     let arrays = stream::iter((0..).map(Array).zip(layout::words(&table)).zip(deeds));
     let strays: Vec<_> = arrays.map(stray).buffer_unordered(ARRAYS_IN_FLIGHT_MAX).try_collect().await?;
     Ok(strays.into_iter().flatten().collect())
+}
+
+/// Whether an array that seems free has a forgotten state of one of `partitions`, from after each move that has been followed.
+/// Its word may then have gone back. A replica that was left behind and freed has only earlier states.
+pub async fn may_hide_heir(
+    searcher: &Searcher<'_>,
+    link: &Link,
+    plan: &Plan,
+    map: &Map,
+    partitions: &[PartitionId],
+) -> Result<bool, Setback> {
+    let geometry = &plan.geometry;
+    let table = link.read(plan.array_table, geometry.arrays as usize * 8, Flush::Yes);
+    let (table, level) = searcher.patiently(try_join(table, level(link, plan))).await?;
+    let is_unexplained = |(id, rank): (PartitionId, Rank)| {
+        let (partition, generation) = (map.partition(id), rank.generation());
+        partitions.contains(&id)
+            && generation >= partition.forgotten_from
+            && partition.followed.iter().all(|it| it.generation < generation)
+    };
+    let glance = |index, slot: Slot| {
+        Some(if slot.identify(geometry, index).is_some_and(is_unexplained) {
+            Sign::Found
+        } else {
+            Sign::Nothing
+        })
+    };
+    let free = (0..).map(Array).zip(layout::words(&table)).filter(|&(_, word)| layout::is_free_array(word));
+    let parts =
+        free.flat_map(|(array, _)| (0..=level).map(move |level| Part { array, level, partition: None }));
+    let search = |part| searcher.search(link, plan, part, glance, async |_, _| Ok(Sign::Nothing));
+    let signs = stream::iter(parts).map(search).buffer_unordered(ARRAYS_IN_FLIGHT_MAX);
+    signs.try_any(async |sign| sign == Sign::Found).await
 }
 
 /// [`Sign::Found`] if some slot of an array is another partition's than its `owner`'s.

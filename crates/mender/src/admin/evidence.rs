@@ -21,6 +21,7 @@ use crate::canvass::Canvass;
 use crate::deeds::{self, Stray};
 use crate::search::Searcher;
 use crate::session::Session;
+use crate::setback::Setback;
 
 pub struct Evidence<'a> {
     pub host: &'a (dyn Host + 'static),
@@ -44,6 +45,10 @@ impl Evidence<'_> {
 
     fn is_given_up(&self, address: &str) -> bool {
         self.given_up.iter().any(|it| it == address)
+    }
+
+    fn gone(&self, map: &Map) -> BoxSet {
+        map.members_that(|_, member| self.is_given_up(&member.address)).minus(self.believed)
     }
 
     /// Refuses while a box cannot be asked.
@@ -78,7 +83,7 @@ impl Evidence<'_> {
     /// Makes each partition wait for all three of its replicas, unless one is on a box that is given up and not believed.
     /// One that has only two needs no mark: each write is on both, or on an heir and the other.
     pub fn await_all_replicas(&self, map: &mut Map) {
-        let gone = map.members_that(|_, member| self.is_given_up(&member.address)).minus(self.believed);
+        let gone = self.gone(map);
         for partition in &mut map.partitions {
             let left = partition.on(|box_id| !gone.contains(box_id)).without(Replica::Incoming);
             if left.len() == 3 {
@@ -151,18 +156,29 @@ impl Evidence<'_> {
         let is_asked =
             |it: &Session| !self.is_given_up(&it.address) && it.found.label != Err(LabelError::Empty);
         let asked = || self.sessions().filter(|(_, session)| is_asked(session));
-        let strays_on = async |box_id, session: &Session| match session.plan(map) {
-            Ok(plan) => {
-                let reader = self.searcher.reader(&session.address, session.boot());
-                deeds::strays(self.searcher, reader.as_deref().unwrap_or(&session.link), &plan, map, box_id)
-                    .await
+        let gone = self.gone(map);
+        let strays_on = async |box_id, session: &Session| {
+            let Ok(plan) = session.plan(map) else { return Ok::<_, Setback>(Default::default()) };
+            let reader = self.searcher.reader(&session.address, session.boot());
+            let link = reader.as_deref().unwrap_or(&session.link);
+            // These will not wait for all three replicas.
+            let mut unawaited = Vec::from_iter(map.each_partition().filter_map(|(id, partition)| {
+                let has_gone = !partition.on(|it| gone.contains(it)).without(Replica::Incoming).is_empty();
+                (has_gone && partition.on(|it| Some(it) == box_id).is_empty()).then_some(id)
+            }));
+            if !unawaited.is_empty()
+                && !deeds::may_hide_heir(self.searcher, link, &plan, map, &unawaited).await?
+            {
+                unawaited.clear();
             }
-            Err(_) => Ok(Vec::new()),
+            Ok((deeds::strays(self.searcher, link, &plan, map, box_id).await?, unawaited))
         };
         let all = try_join_all(asked().map(|(box_id, session)| strays_on(box_id, session)));
         let Ok(all) = all.await else { return Ok(None) };
         let (mut strays, mut undecided) = (BTreeMap::<PartitionId, BTreeSet<&str>>::new(), BTreeSet::new());
-        for ((box_id, session), found) in asked().zip(all) {
+        for ((box_id, session), (found, hidden)) in asked().zip(all) {
+            // Such an array needs no damage either, so it only makes keys wait.
+            hidden.into_iter().for_each(|id| _ = strays.entry(id).or_default());
             for (id, partition) in map.each_partition() {
                 let may_be_here = |stray: &Stray| match *stray {
                     Stray::OfAny => {

@@ -678,7 +678,9 @@ enum DeedIs {
     GoneBack,
     /// The same, but that replica was of another partition.
     GoneBackToAnother,
-    /// The word, the deed and the first slot are as they were while the array was free.
+    /// The word and the deed are as they were while the array was free.
+    GoneBackToFree,
+    /// So is the first slot.
     GoneBackToFreed,
     /// The word names an earlier owner of the same partition, and the first slot is as it was after that had left.
     GoneBackToTwoTimes,
@@ -713,7 +715,11 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
     let was_free = matches!(deed, DeedIs::GoneBackToFreed | DeedIs::GoneBackToTwoTimes);
     let loses_first_slot =
         was_free || matches!(deed, DeedIs::BlankWithFirstSlot | DeedIs::GoneBackWithFirstSlot);
-    let is_blank = matches!(deed, DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFreed);
+    let seems_free = was_free || deed == DeedIs::GoneBackToFree;
+    let is_blank = matches!(
+        deed,
+        DeedIs::Blank | DeedIs::BlankWithFirstSlot | DeedIs::GoneBackToFree | DeedIs::GoneBackToFreed
+    );
     let is_ownerless = is_blank || deed == DeedIs::Ownerless;
     let loses_first_level = matches!(
         deed,
@@ -808,7 +814,7 @@ fn recovers_a_map_from_before_a_move(deed: DeedIs, second: Second, has_only_slot
             heir.damage(pool.plan.array_word(other), layout::array_word(Some(unmoved)));
             heir.damage(
                 pool.plan.array_word(site.array),
-                if was_free { layout::array_word(None) } else { 0 },
+                if seems_free { layout::array_word(None) } else { 0 },
             );
             if is_blank {
                 heir.damage(pool.plan.deed_word(site.array), 0);
@@ -958,9 +964,16 @@ fn an_operator_ends_the_wait_for_a_box_that_could_say_whether_a_move_had_ended()
 
 #[test]
 fn a_stray_keeps_its_keys_waiting_though_the_third_box_is_given_up() {
-    for deed in [DeedIs::Damaged, DeedIs::Wiped, DeedIs::GoneBack] {
+    for deed in [DeedIs::Damaged, DeedIs::Wiped, DeedIs::GoneBack, DeedIs::GoneBackToFree] {
         recovers_a_map_from_before_one_move(deed, Second::IsGivenUp);
     }
+}
+
+/// docs/known-issues.md. One box with the write is given up, and the other shows nothing of it.
+#[test]
+#[should_panic(expected = "a get answers without the last write")]
+fn a_box_that_has_forgotten_a_whole_replica_keeps_its_keys_waiting_though_the_third_is_given_up() {
+    recovers_a_map_from_before_one_move(DeedIs::GoneBackWithAllSlots, Second::IsGivenUp);
 }
 
 async fn serves_on_the_operators_word(
