@@ -58,7 +58,7 @@ impl Auditor {
         anatomy.possible_heads(slot).into_iter().map(|head| rank(head).map(|it| it.rank)).min()?
     }
 
-    fn rank_of(&self, replica: &ReplicaFacts, bucket: Bucket) -> Option<Rank> {
+    pub(super) fn rank_of(&self, replica: &ReplicaFacts, bucket: Bucket) -> Option<Rank> {
         let model = self.model_at(replica.address)?;
         let anatomy = self.anatomy(model);
         (anatomy.owner(replica.array) == Some(replica.owner) && bucket.index < anatomy.buckets())
@@ -177,7 +177,11 @@ impl ActivationAudit {
                 |it: &ReplicaFacts| auditor.rank_of(it, bucket).is_some_and(|it| Some(it.seq) < answered);
             let mut others =
                 map.replicas(partition).filter(|it| !it.is_incoming && it.position != replica.position);
-            let is_lost = |seq| held.seq < seq && auditor.noted_seq(replica, bucket, held) < Some(seq);
+            // Catching up hands the note down too, which must not hide that it has left the state out.
+            let is_awaited = |seq| {
+                auditor.noted_seq(replica, bucket, held) >= Some(seq) && !self.has_caught_up(map, replica)
+            };
+            let is_lost = |seq| held.seq < seq && !is_awaited(seq);
             if let Some(seq) = answered.filter(|&seq| is_lost(seq) && others.any(|it| lacks(&it))) {
                 return Err(format!(
                     "without seq {seq} of bucket {bucket}, which was answered with its help"
@@ -187,21 +191,22 @@ impl ActivationAudit {
         Ok(())
     }
 
-    fn could_be_no_old_disk(
-        &self,
-        map: &Map,
-        replica: &ReplicaFacts,
-        model: &ModelBox,
-    ) -> Result<(), String> {
+    /// Whether it has done so beside both others.
+    fn has_caught_up(&self, map: &Map, replica: &ReplicaFacts) -> bool {
+        let Some(model) = self.auditor.model_at(replica.address) else { return false };
         let others = map.replicas(replica.owner.partition).filter(|it| !it.is_incoming);
         let is_heard = |other: &ReplicaFacts| {
             other.address != replica.address
                 && self.auditor.boards.have_heard(map, replica, model, other.address)
         };
+        others.filter(is_heard).count() == 2
+    }
+
+    fn could_be_no_old_disk(&self, map: &Map, replica: &ReplicaFacts) -> Result<(), String> {
         let is_proved = replica.is_incoming
             || self.cleared.borrow().contains(&replica.boot.0)
             || self.trusted.borrow().contains(&replica.boot.0)
-            || others.filter(is_heard).count() == 2;
+            || self.has_caught_up(map, replica);
         is_proved.then_some(()).ok_or("that has neither caught up, nor had most of its notes read".into())
     }
 
@@ -225,7 +230,7 @@ impl ActivationAudit {
                 } else {
                     self.holds_what_it_must(old, id, &replica)
                 };
-                held.and_then(|()| self.could_be_no_old_disk(old, &replica, model))
+                held.and_then(|()| self.could_be_no_old_disk(old, &replica))
                     .map_err(|how| format!("activates a replica of {} {how}", replica.address))?;
             }
         }
