@@ -62,7 +62,16 @@ impl GenerationAudit {
                 && self.0.plan.slot(it.array, bucket.index) == access.verb.span().0
         };
         let Some(target) = map.replicas(bucket.partition).find(is_target) else { return Ok(()) };
-        if new.promised.generation < target.fence {
+        // A child is raised before its parent sheds. Any replica may take a state that is committed, as in catching up.
+        let is_raise_of_child = || {
+            let has_state = |it: &ReplicaFacts| {
+                self.0.rank_of(it, bucket).is_none_or(|held| held.seq >= new.state.rank.seq)
+            };
+            let keeps_promise = anatomy.header(bucket, old).is_none_or(|old| old.promised <= new.promised);
+            let mut others = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_target(it));
+            map.last_parent(bucket).is_some() && keeps_promise && others.all(|it| has_state(&it))
+        };
+        if new.promised.generation < target.fence && !is_raise_of_child() {
             return Err("swaps a fenced replica in an older generation".into());
         }
         let view = new.state.rank.view;
