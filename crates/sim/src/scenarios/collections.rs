@@ -135,7 +135,7 @@ fn writers_that_die_amid_their_jobs_lose_nothing_and_leak_nothing() {
         let acknowledged = Rc::new(Cell::new(0));
         // On a slow pool none of the first twelve outlives a job. So more follow, who live longer and longer.
         for death in 0..40u32 {
-            if death >= 12 && acknowledged.get() >= 40 {
+            if death >= 12 && acknowledged.get() >= 40 && check(pool).await?.live_nodes > Some(10) {
                 break;
             }
             let latest = acknowledged.clone();
