@@ -45,7 +45,7 @@ pub fn note_inventory(pool: &Pool) {
 }
 
 /// The bucket of each replica which is behind or quarantined. It is an error if there is none, or if one of
-/// those replicas is on a box that has room for its copy.
+/// those replicas is on a box that has room for its copy, and waits for no other.
 pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
     let map = pool.map().ok_or("no box shows a map")?;
     let mut starved = Vec::new();
@@ -62,10 +62,12 @@ pub fn starved_buckets(pool: &Pool) -> Result<Vec<Bucket>, String> {
         let looks = Vec::from_iter(replicas.filter_map(look));
         let states = looks.iter().filter_map(|(_, state)| state.as_ref());
         let Some(latest) = states.max_by_key(|state| state.rank) else { continue };
-        for (anatomy, own) in
-            looks.iter().filter(|(_, own)| own.as_ref().is_none_or(|it| it.rank < latest.rank))
-        {
-            if !is_swept(*anatomy) || !lacks_room_for_copy(*anatomy, own.as_ref(), latest) {
+        let behind = || looks.iter().filter(|(_, own)| own.as_ref().is_none_or(|it| it.rank < latest.rank));
+        // A repair commits a write on both sound replicas, so it waits for one that lags. That one is judged.
+        let repair_waits = behind().any(|(_, own)| own.is_some());
+        for (anatomy, own) in behind() {
+            let lacks_room = || is_swept(*anatomy) && lacks_room_for_copy(*anatomy, own.as_ref(), latest);
+            if !(lacks_room() || (own.is_none() && repair_waits)) {
                 return Err(format!(
                     "{} is not shown to lack room for bucket {bucket}",
                     anatomy.model.address
