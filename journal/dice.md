@@ -52,7 +52,7 @@ An expected failure that only some seeds meet fails when luck cures it, and judg
 
 **A combiner that is cut off.** The old test failed on 2 of 12 seeds with the old dice, and on 6 of 12 with the new. An increment of another server is done only when the combiner is back, after 0.9 s.
 In the one trace that was read, the swap had reached the primary, and the post and its stub were on the other two boxes. The likely cause is that the drafts of the receipts, which travel beside the swap, had not arrived.
-The poster then knows that its increment was applied, and not its sum. To await the drafts would cost each combined batch a round trip.
+The poster then knows that its increment was applied, and not its sum. [That is cured now](bug-a-combiner-comes-back-late.md).
 
 **With `DICE=2`** 999 tests ran on later code. Two failed that passed with the usual dice: the snapshots above, and `a_write_whose_home_is_late…`, whose probe was refused ten times in a row. That was not traced.
 `a_write_that_has_waited_for_a_rival_knows…` failed on 3 seeds of 20. A search on one box had overwritten what another had told, that room is on its way. That is mended, and one seed of 30 still says that the pool is full.

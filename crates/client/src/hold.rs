@@ -36,8 +36,8 @@ impl Pigeonhole {
         self.lease.link.read(self.lane.receipt(self.slot, self.post), Receipt::BYTES, Flush::No)
     }
 
-    pub fn write_receipt(&self, bytes: &[u8]) {
-        self.lease.link.write(self.lane.receipt(self.slot, self.post), bytes, Flush::No);
+    pub fn write_receipt(&self, bytes: &[u8]) -> Ticket {
+        self.lease.link.write(self.lane.receipt(self.slot, self.post), bytes, Flush::No)
     }
 
     /// Waits until the combiner has left the word as it is for too long, and takes it away. Returns what it was.

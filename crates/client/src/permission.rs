@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::Flush;
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use layout::Permit;
 use protocol::Rank;
 use replica::register::{self, Plan};
@@ -66,12 +66,21 @@ impl Permission {
         outcome
     }
 
-    /// Tells each poster what its receipt will be if the swap that follows is committed.
-    pub fn leave_drafts(&self) {
+    /// Tells each poster what its receipt will be if the swap that follows is committed. A draft on the primary lands
+    /// before the swap. Any other is waited for, or a cut could let the swap through alone.
+    pub async fn leave_drafts(&self, step: &Step) {
+        let primary = step.route(step.group().primary(self.rank.view)).map(|route| route.lease.box_id).ok();
+        let mut elsewhere = Vec::new();
         for (_, hold) in self.asked.iter().filter(|(call, _)| call.run.get().is_ok()) {
             let Some(result) = hold.result.get() else { continue };
             let draft = receipt(Some(Ok(result)), self.asked.len()).encode_draft(self.permit);
-            hold.places.iter().for_each(|place| place.write_receipt(&draft));
+            let writes = Vec::from_iter(hold.places.iter().map(|place| place.write_receipt(&draft)));
+            if hold.places.iter().all(|place| Some(place.lease.box_id) != primary) {
+                elsewhere.push(select_ok(writes));
+            }
+        }
+        if !elsewhere.is_empty() {
+            step.context().host.timeout(step.context().suspect_after(), join_all(elsewhere)).await;
         }
     }
 }

@@ -74,6 +74,8 @@ impl Rivals {
             let has_put = batch.iter().any(|call| matches!(call.needs, Needs::Nothing | Needs::Versions));
             // The senior may also be a call of this server, which will come back to the queue behind this batch.
             let turn_in = if has_put || shared.fetching.get() > 0 { Duration::ZERO } else { turn_in };
+            // Many servers wait for a combiner, and it is only one that looks. The senior may be done in a moment.
+            let turn_in = if has_posts(batch) { Duration::ZERO } else { turn_in };
             // Nor may it sleep for long past the moment at which it would take the claim for one that was left behind.
             let turn_in = turn_in.min((senior.waited() / 2).saturating_sub(now - since));
             let longest = turn_in.max(context.round_trip.get() * STAND_BACK_ROUND_TRIPS);

@@ -51,11 +51,9 @@ async fn count(
 }
 
 /// The combiner is stopped at one verb after another, for longer than any other server's call may then take.
-/// After `stops_max` of the sixteen stops, another server's increment may be done late.
-fn play_stopped_combiner(stop: Stop, stops_max: usize) {
+fn play_stopped_combiner(stop: Stop) {
     const STOPPED: Duration = Duration::from_millis(900);
     play_with_servers_on_seeds(6, SERVERS, ms(2), async move |pool, nodes| {
-        let stops_with_a_wait = RefCell::new(BTreeSet::new());
         let (world, stopped_until) = (&pool.world, RefCell::new([Time::default(); SERVERS]));
         let swaps = || Vec::from_iter(nodes.iter().map(|node| server_of(node).stats().primary_swaps));
         let faults = async {
@@ -89,11 +87,7 @@ fn play_stopped_combiner(stop: Stop, stops_max: usize) {
             let lasted = world.now() - began;
             let is_served = outcome.is_ok() && lasted < STOPPED - ms(100);
             let complaint = format!("another server's increment ended as {outcome:?} after {lasted:?}");
-            if is_served || began <= stopped_until.borrow()[index] {
-                return Ok(());
-            }
-            stops_with_a_wait.borrow_mut().insert(stopped_until.borrow().iter().copied().max());
-            require(outcome.is_ok() && stops_with_a_wait.borrow().len() <= stops_max, &complaint)
+            require(is_served || began <= stopped_until.borrow()[index], &complaint)
         };
         count(pool, &nodes, faults, judge).await
     });
@@ -101,19 +95,13 @@ fn play_stopped_combiner(stop: Stop, stops_max: usize) {
 
 #[test]
 fn no_increment_waits_for_a_frozen_combiner() {
-    play_stopped_combiner(Stop::Frozen, 0);
+    play_stopped_combiner(Stop::Frozen);
 }
 
-/// docs/known-issues.md. Its swap may arrive, and not the drafts of the receipts, which go to other boxes.
-#[test]
-fn few_increments_wait_for_a_combiner_that_is_cut_off() {
-    play_stopped_combiner(Stop::CutOff, 4);
-}
-
-/// With other dice this can meet the known issue above.
+/// Its swap must not arrive without the drafts of the receipts, which may go to other boxes.
 #[test]
 fn no_increment_waits_for_a_combiner_that_is_cut_off() {
-    play_stopped_combiner(Stop::CutOff, 0);
+    play_stopped_combiner(Stop::CutOff);
 }
 
 /// Any server sleeps, or its frames to one box or all are held up, for about as long as a post is left with it.
