@@ -27,7 +27,7 @@ impl Server {
     /// Begins a collection with this header, which will take the place of whatever `key` holds.
     #[doc(hidden)]
     pub fn build_collection(&self, key: impl IntoBytes, header: &[u8], expires_at_ms: Option<u64>) -> Build {
-        Build::new(&self.shared, key.into_bytes(), header, expires_at_ms)
+        Build::new(&self.shared, self.curfew.clone(), key.into_bytes(), header, expires_at_ms)
     }
 
     /// About the bytes of the collection at `key`, from a few of its elements. 0 if the key holds none.
@@ -39,7 +39,7 @@ impl Server {
     /// For the collections of an export.
     #[doc(hidden)]
     pub fn assembler(&self) -> Assembler {
-        Assembler::new(&self.shared)
+        Assembler::new(&self.shared, self.curfew.clone())
     }
 
     /// A node of one of some collections, which have been read at these keys. `None` if it has been freed since.

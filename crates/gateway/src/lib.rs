@@ -29,6 +29,7 @@ mod backlog;
 mod blocking;
 mod budget;
 mod caller;
+pub mod claim;
 mod cluster;
 mod commands;
 mod connection;

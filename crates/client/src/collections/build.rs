@@ -13,6 +13,7 @@ use tree::{Builder, JobId, NewNodes};
 use super::hidden::{Hidden, NODES_AT_ONCE, Part};
 use super::{call, tether};
 use crate::collection::{Collection, Site};
+use crate::curfew::Curfew;
 use crate::desk::{Desk, from_tree};
 use crate::error::Error;
 use crate::shared::Shared;
@@ -38,6 +39,8 @@ impl Drop for Scaffold {
 /// A collection on its way into the pool. After an error, drop it and begin again.
 pub struct Build {
     hidden: Hidden,
+    /// For the last write, which alone changes what the key holds.
+    curfew: Option<Curfew>,
     key: Bytes,
     expires_at_ms: Option<u64>,
     /// It has the keys for as long as they are few.
@@ -48,11 +51,18 @@ pub struct Build {
 }
 
 impl Build {
-    pub(crate) fn new(shared: &Rc<Shared>, key: Bytes, header: &[u8], expires_at_ms: Option<u64>) -> Build {
+    pub(crate) fn new(
+        shared: &Rc<Shared>,
+        curfew: Option<Curfew>,
+        key: Bytes,
+        header: &[u8],
+        expires_at_ms: Option<u64>,
+    ) -> Build {
         let mut collection = Collection::new(shared.stock.new_id());
         collection.root.set_header(header);
         Build {
             hidden: Hidden::new(shared),
+            curfew,
             key,
             expires_at_ms,
             collection,
@@ -91,7 +101,7 @@ impl Build {
             (self.collection.sites, self.collection.moves) = ([site].into(), 1);
             keys.push(self.hidden.key(site, Part::Scaffold));
         }
-        let Build { hidden, key, expires_at_ms, collection, .. } = self;
+        let Build { hidden, curfew, key, expires_at_ms, collection, .. } = self;
         let (shared, timeline, scaffold) = (&hidden.shared, hidden.timeline, keys.get(1).cloned());
         let (desk, value) = (Desk::new(&shared.stock), collection.encode());
         let replace = move |update: &mut Update| {
@@ -105,11 +115,12 @@ impl Build {
             }
             Some(sequel)
         };
+        let now = shared.host().now();
         match call::once(
             shared,
             keys,
             Reading::all,
-            (shared.host().now() + shared.timeout, None),
+            (now + Curfew::shorten(curfew.as_ref(), shared.timeout, now), None),
             std::time::Duration::ZERO,
             replace,
         )

@@ -14,6 +14,7 @@ use bytes::{Buf, BufMut, Bytes};
 use super::build::Build;
 use super::hidden::{GONE, READS_TOO_MUCH, Shelf};
 use crate::collection::Collection;
+use crate::curfew::Curfew;
 use crate::desk::Pins;
 use crate::error::Error;
 use crate::shared::Shared;
@@ -131,12 +132,13 @@ pub async fn take_apart(
 /// Puts collections together. Each one's pieces must come in their order, but those of others may come between.
 pub struct Assembler {
     shared: Rc<Shared>,
+    curfew: Option<Curfew>,
     begun: BTreeMap<Bytes, Build>,
 }
 
 impl Assembler {
-    pub(crate) fn new(shared: &Rc<Shared>) -> Assembler {
-        Assembler { shared: shared.clone(), begun: BTreeMap::new() }
+    pub(crate) fn new(shared: &Rc<Shared>, curfew: Option<Curfew>) -> Assembler {
+        Assembler { shared: shared.clone(), curfew, begun: BTreeMap::new() }
     }
 
     /// Whether a piece begins its collection.
@@ -169,7 +171,9 @@ impl Assembler {
         let flags = piece.try_get_u8().map_err(|_| MALFORMED)?;
         let header = take_word(&mut piece)?;
         let mut build = match self.begun.remove(key) {
-            _ if flags & FIRST != 0 => Build::new(&self.shared, key.clone(), header, expires_at_ms),
+            _ if flags & FIRST != 0 => {
+                Build::new(&self.shared, self.curfew.clone(), key.clone(), header, expires_at_ms)
+            }
             begun => begun.ok_or(MALFORMED)?,
         };
         while !piece.is_empty() {

@@ -34,7 +34,7 @@ mod scores;
 pub mod scripts;
 mod sets;
 mod sort;
-mod sorted_sets;
+pub mod sorted_sets;
 mod streams;
 pub mod strings;
 mod subcommand;

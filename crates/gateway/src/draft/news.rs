@@ -13,11 +13,12 @@ pub struct News {
     /// The collections that have changed, and are still there. Somebody may be waiting for them.
     pub keys: SmallVec<[Bytes; 1]>,
     pub messages: Vec<Message>,
+    pub has_changed_keys: bool,
 }
 
 impl From<Vec<Message>> for News {
     fn from(messages: Vec<Message>) -> News {
-        News { keys: SmallVec::new(), messages }
+        News { keys: SmallVec::new(), messages, has_changed_keys: false }
     }
 }
 
@@ -105,6 +106,7 @@ impl Draft<'_> {
         let changed =
             self.keys.iter().zip(&self.states).filter(|(_, state)| state.change == Change::Contents);
         let keys = changed.map(|(key, _)| key).filter(|key| self.kind(key) == Some(ValueKind::COLLECTION));
-        News { keys: keys.cloned().collect(), messages: std::mem::take(&mut self.messages) }
+        let has_changed_keys = self.states.iter().any(|state| state.change != Change::None);
+        News { keys: keys.cloned().collect(), messages: std::mem::take(&mut self.messages), has_changed_keys }
     }
 }

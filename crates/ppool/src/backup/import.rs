@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use client::Server;
+use client::internal::Curfew;
 use fabric::PoolFile;
 use layout::HashSlot;
 
@@ -21,7 +22,7 @@ use super::source::Source;
 use super::store::{Manner, store};
 use super::survey;
 use crate::job::{Job, aside};
-use crate::options::on_own_server;
+use crate::options::{on_own_server, patiently};
 use crate::say::say;
 
 /// The keys are sorted in windows of so many batches for each thread.
@@ -51,24 +52,25 @@ pub fn import(ImportArgs { args, file, leave_out_unfit, resume }: ImportArgs) ->
         let skipped = if resume { Some(checkpoint.load(&server, &source).await?) } else { None };
         Ok((count, checkpoint, skipped))
     })?;
-    load(&args, source, count, Some(checkpoint), skipped)
+    load(&args, &source, count, Some(checkpoint), skipped, None)
 }
 
 /// Stores the `count` keys of a file, but for the first few if it has `resumed` after them.
-fn load(
+pub fn load(
     args: &Args,
-    source: Source,
+    source: &Source,
     count: u64,
     checkpoint: Option<Checkpoint>,
     resumed: Option<u64>,
+    curfew: Option<Curfew>,
 ) -> Result<()> {
     let (pool, skipped) = (args.pool.load()?, resumed.unwrap_or(0));
     let import = args.pool.with_server(async |server| {
         let boxes = server.node().map().members().count();
         let (threads, depth) = args.threads_and_depth(count - skipped, boxes, CALLS_IN_FLIGHT_MAX);
-        let spare_level = survey::make_ready(&server, &source, depth).await?;
+        let spare_level = survey::make_ready(&server, source, depth).await?;
         let (job, expired) = (Job::new("importing", Some(count)), Default::default());
-        Ok(Import { source, pool, checkpoint, job, skipped, threads, depth, spare_level, expired })
+        Ok(Import { source, pool, checkpoint, curfew, job, skipped, threads, depth, spare_level, expired })
     })?;
     import.job.count(skipped);
     import.checkpoint.iter().for_each(|it| it.save(skipped));
@@ -103,10 +105,11 @@ fn load(
 }
 
 /// What the threads of an import share.
-struct Import {
-    source: Source,
+struct Import<'a> {
+    source: &'a Source,
     pool: PoolFile,
     checkpoint: Option<Checkpoint>,
+    curfew: Option<Curfew>,
     job: Job,
     /// The first so many keys have been stored by an earlier run.
     skipped: u64,
@@ -116,9 +119,9 @@ struct Import {
     expired: AtomicU64,
 }
 
-impl Import {
+impl Import<'_> {
     fn writer(&self, server: &Server) -> Server {
-        server.with_timeout(CALL_TIME_MAX)
+        server.with_timeout(CALL_TIME_MAX).with_curfew(self.curfew.clone())
     }
 
     fn load(&self) -> Result<()> {
@@ -171,7 +174,14 @@ impl Import {
 
     async fn store(&self, server: &Server, entry: &Entry) -> Result<()> {
         let name = || format!("cannot store \"{}\"", entry.key.escape_ascii());
-        if server.has_passed(entry.expires_at_ms) {
+        let has_expired = server.has_passed(entry.expires_at_ms);
+        // A large collection may expire before its own pass.
+        if self.source.replaces_with_expired
+            && (has_expired || (entry.is_partial() && entry.expires_at_ms.is_some()))
+        {
+            patiently(|| server.delete(entry.key.clone())).await.with_context(name)?;
+        }
+        if has_expired {
             self.expired.fetch_add(1, Relaxed);
         } else if !entry.is_partial() {
             store(server, entry, Manner::Replace).await.with_context(name)?;

@@ -23,8 +23,13 @@ const LARGE_COLLECTIONS: &str =
 /// Is told of each key that is left out, and what kind of keys that is among.
 pub type Leave<'a> = &'a dyn Fn(&[u8], &'static str);
 
+/// It reads past the values that are far too large.
+pub fn reader<R: Read>(input: R) -> Result<rdb::Reader<R>> {
+    Ok(rdb::Reader::new(input, COLLECTION_ROOM_BYTES)?.with_strings_of(STRING_ROOM_BYTES))
+}
+
 pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
-    let mut reader = rdb::Reader::new(input, COLLECTION_ROOM_BYTES)?.with_strings_of(STRING_ROOM_BYTES);
+    let mut reader = reader(input)?;
     Ok(std::iter::from_fn(move || reader.next_key().transpose()).flat_map(move |key| match key {
         Ok(rdb::Key { database, name, expires_at_ms, value }) => {
             let name = Bytes::from(name);
@@ -37,7 +42,11 @@ pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Re
 }
 
 /// The error says what kind of keys this is among, which a pool cannot hold.
-fn records(key: &Bytes, mut expires_at_ms: Option<u64>, value: Value) -> Result<Vec<Entry>, &'static str> {
+pub fn records(
+    key: &Bytes,
+    mut expires_at_ms: Option<u64>,
+    value: Value,
+) -> Result<Vec<Entry>, &'static str> {
     let (kind, values) = match value {
         _ if key.len() > KEY_BYTES_MAX => return Err("keys longer than 1 KiB"),
         _ if expires_at_ms.is_some_and(|deadline| layout::Entry::clamp_deadline(deadline) < deadline) => {

@@ -16,22 +16,35 @@ pub struct Source {
     pub is_from_redis: bool,
     /// Some collection has several [pieces](super::collections).
     pub has_large_collections: bool,
+    /// A key that has expired deletes the pool's key of that name.
+    pub replaces_with_expired: bool,
 }
 
 impl Source {
     pub fn open(path: &Path) -> Result<Source> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        let mut start = Vec::new();
-        let read = (&file).take(8).read_to_end(&mut start);
-        read.and_then(|_| (&file).rewind()).with_context(|| format!("cannot read {}", path.display()))?;
-        let is_from_redis = rdb::is_snapshot(&start);
-        let has_checksum = !is_from_redis || rdb::verify(BufReader::new(&file))?;
-        if !has_checksum {
+        let source = Source::of(file).with_context(|| format!("cannot read {}", path.display()))?;
+        if !source.has_checksum {
             tracing::warn!(
                 "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
             );
         }
-        Ok(Source { file, has_checksum, is_from_redis, has_large_collections: false })
+        Ok(source)
+    }
+
+    pub fn of(mut file: File) -> Result<Source> {
+        let mut start = Vec::new();
+        file.rewind()?;
+        (&file).take(8).read_to_end(&mut start)?;
+        file.rewind()?;
+        let is_from_redis = rdb::is_snapshot(&start);
+        Ok(Source {
+            has_checksum: !is_from_redis || rdb::verify(BufReader::new(&file))?,
+            file,
+            is_from_redis,
+            has_large_collections: false,
+            replaces_with_expired: false,
+        })
     }
 
     /// Tells one file from another. Nearly all end with a checksum, and for the others it goes by when they were written.

@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use testkit::{Wire, installed};
 
 use crate::common::*;
+use crate::gateway::start_patient;
 use crate::salvage::with_server;
 
 #[test]
@@ -219,6 +220,47 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     assert_eq!(["queue", "fans"].map(|key| pool.run(&["get", key])), ["a\n", "a\n"]);
 }
 
+#[test]
+fn the_collections_of_a_redis_snapshot_are_imported_in_each_encoding() {
+    let Some(_) = installed("redis-server", &["redis-server", "--version"]) else { return };
+    let mut pool = start_patient(&[]);
+    let address = free_address();
+    let flags =
+        ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
+    pool.spawn_server("redis", Command::new("redis-server").args(flags), &address);
+    let (mut theirs, mut reads) = (Wire::connect(&address), Vec::new());
+    for (count, width) in [(3, 1), (3, 40), (30_000, 40)] {
+        let words = String::from_iter(
+            (0..2 * count).map(|number| format!(" {:0width$}", number * 7919 % 100_003 - 9000)),
+        );
+        let name = format!("{count}x{width}");
+        theirs.pipeline(
+            &["RPUSH l", "SADD s", "ZADD z", "HSET h"].map(|start| format!("{start}{name}{words}")),
+        );
+        theirs.call(&format!("PEXPIREAT z{name} 9000000000000"));
+        let each = format!(
+            "LRANGE l_ 0 -1,SORT s_,ZRANGE z_ 0 -1 WITHSCORES,ZMSCORE z_{words},HMGET h_{words},HLEN h_,PEXPIRETIME z_,RPUSH l_ x"
+        );
+        reads.extend(each.split(',').map(|read| read.replace('_', &name)));
+    }
+    theirs.call("SAVE");
+    assert!(pool.run(&["import", &pool.path("dump.rdb")]).contains("imported 12 keys"));
+    let mut ours = Wire::connect(&pool.node("gateway0").addr);
+    for read in reads {
+        // On a busy machine, 60,000 cold members can take longer than a call may.
+        let mut reply = String::new();
+        eventually("the read is answered", || {
+            reply = ours.call(&read);
+            !reply.starts_with("-UNAVAILABLE")
+        });
+        assert!(reply == theirs.call(&read), "{read:.50}: {reply:.200}");
+    }
+    assert_eq!(pool.run(&["get", "z3x1"]), "-1081 -9000\n14757 6838\n30595 22676\n");
+    for (key, lines) in [("l30000x40", 60_001), ("s30000x40", 60_000), ("h30000x40", 30_000)] {
+        assert_eq!(pool.run(&["get", key]).lines().count(), lines);
+    }
+}
+
 /// An export as release 0.1.0 wrote it, with its checksums.
 fn write_export(path: &str, entries: impl IntoIterator<Item = (String, Vec<u8>)>) {
     let mut file = [&b"PPOOLEXP"[..], &1u32.to_le_bytes()].concat();
@@ -294,6 +336,29 @@ fn an_import_that_was_killed_goes_on_only_in_a_pool_that_has_its_first_keys() {
     assert_eq!(pool.run(&["import", &file, "--resume"]), report);
     pool.redis().verify(0..30_000, 0, 20);
     assert_eq!(stored(), None);
+}
+
+#[test]
+fn an_import_that_stopped_before_its_large_collections_goes_on_and_stores_them() {
+    let pool = start_patient(&[]);
+    let (mut redis, file, element) = (pool.redis(), pool.path("backup"), "x".repeat(200_000));
+    redis.write(0..10, 0, 20);
+    redis.call(&["RPUSH", "list", &element, &element, "last"]);
+    let list = pool.run(&["get", "list"]);
+    pool.run(&["export", &file]);
+    // A second name keeps the checkpoint that the import removes at its end.
+    let kept = pool.path("kept");
+    fs::write(&kept, "").unwrap();
+    fs::hard_link(&kept, pool.path("backup.progress.next")).unwrap();
+    pool.run(&["import", &file]);
+
+    // All is put as it was when the import had passed its eleven keys, and had yet to store the list.
+    let (identity, _): (serde_json::Value, u64) = serde_json::from_slice(&fs::read(kept).unwrap()).unwrap();
+    fs::write(pool.path("backup.progress"), serde_json::to_vec(&(identity, 11)).unwrap()).unwrap();
+    assert_eq!(pool.run(&["del", "list"]), "1\n");
+    pool.run(&["import", &file, "--resume"]);
+    assert!(pool.run(&["get", "list"]) == list);
+    redis.verify(0..10, 0, 20);
 }
 
 fn tagged(tag: &str, keys: usize, value_bytes: usize) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {

@@ -1,11 +1,20 @@
 //! Moving keys between a pool and a real Redis or Valkey.
 
+mod follow;
+mod follow_endings;
+mod follow_sources;
+mod follower;
 mod snapshots;
 
 use std::collections::BTreeMap;
 use std::process::Command;
 
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use testkit::*;
+
+use crate::gateway::start_patient;
 
 type Words = Vec<Vec<u8>>;
 
@@ -24,14 +33,27 @@ struct Pair {
 
 impl Pair {
     fn start(program: &str) -> Pair {
-        let mut pair = Pair { pool: Pool::start(&[]), program: program.into(), address: free_address() };
+        let mut pair = Pair { pool: start_patient(&[]), program: program.into(), address: free_address() };
         pair.start_peer();
         pair
     }
 
     fn start_peer(&mut self) {
-        let (mut command, (host, port)) =
-            (Command::new(&self.program), self.address.rsplit_once(':').unwrap());
+        self.start_server("peer", &self.address.clone(), &[]);
+    }
+
+    /// Starts a replica of the peer, and returns its address once it has the peer's keys.
+    fn start_replica(&mut self) -> String {
+        let (address, primary) = (free_address(), self.address.clone());
+        let (host, port) = primary.rsplit_once(':').unwrap();
+        self.start_server("replica", &address, &["--dbfilename", "replica.rdb", "--replicaof", host, port]);
+        eventually("the replica is online", || info(&primary, "replication").contains("state=online"));
+        eventually("it has loaded", || info(&address, "replication").contains("master_link_status:up"));
+        address
+    }
+
+    fn start_server(&mut self, name: &str, address: &str, flags: &[&str]) {
+        let (mut command, (host, port)) = (Command::new(&self.program), address.rsplit_once(':').unwrap());
         command.args(["--bind", host, "--port", port, "--save", "", "--dir", &self.pool.path("")]);
         command.args([
             "--repl-diskless-sync-delay",
@@ -41,8 +63,10 @@ impl Pair {
             "--repl-timeout",
             "600",
         ]);
-        self.pool.spawn_server("peer", &mut command, &self.address);
-        eventually("the peer has loaded its keys", || !self.theirs().call(&["DBSIZE"]).is_error("LOADING"));
+        self.pool.spawn_server(name, command.args(flags), address);
+        eventually("it has loaded its keys", || {
+            !Redis::connect(address).call(&["DBSIZE"]).is_error("LOADING")
+        });
     }
 
     fn theirs(&self) -> Redis {
@@ -56,6 +80,15 @@ impl Pair {
             assert!(!reply.is_error(""), "{reply:?}");
         }
     }
+
+    #[track_caller]
+    fn assert_equal(&self) {
+        assert_same(contents(&mut self.pool.redis()), contents(&mut self.theirs()));
+    }
+}
+
+fn info(address: &str, section: &str) -> String {
+    String::from_utf8(text(Redis::connect(address).call(&["INFO", section]))).unwrap()
 }
 
 fn words(command: &str) -> Words {
@@ -189,6 +222,25 @@ fn specimens(largest: usize) -> Vec<Words> {
                 XGROUP CREATE x2 idle $,XREADGROUP GROUP g ada COUNT 5 STREAMS x2 >,XACK x2 g 3-2,\
                 XREADGROUP GROUP g bob COUNT 2 STREAMS x2 >,XCLAIM x2 g bob 0 4-3,XDEL x2 5-4,XGROUP CREATE empty g $ MKSTREAM";
     commands.into_iter().chain(rest.split(',').map(words)).collect()
+}
+
+/// Writes of many kinds on few keys. Most would show if they were lost, repeated or out of order. In a kind, `#` stands
+/// for a digit, and `|` for a comma that parts no commands.
+fn traffic(seed: u64, count: usize) -> Vec<Words> {
+    let kinds = "INCRBY n# #;APPEND t# #;SET t# #;SET t# # EX 900#;SETEX t# 900# #;PERSIST t#;EXPIRE n# 900#;DEL t# l#;\
+                 MSET t# # n# #;RENAME t# t#;GETSET t# #;INCRBYFLOAT f# #.5;SETBIT b# ## 1;SETRANGE t# # x;\
+                 RPUSH l# # #;LPOP l#;RPOPLPUSH l# l#;LTRIM l# 0 5#;SADD s# # ##;SPOP s#;SPOP s# 2;SUNIONSTORE s# s# s#;\
+                 ZINCRBY z# # m#;ZPOPMIN z#;HINCRBY h# i# #;HINCRBYFLOAT h# f# #.25;HDEL h# i#;PUBLISH news #;\
+                 XADD y# MAXLEN ~ 2# * f #;XGROUP CREATE y1 g 0 MKSTREAM;XADD y1 * g #,XREADGROUP GROUP g c# COUNT 2 STREAMS y1 >;\
+                 MULTI,DECRBY n# 7,INCRBY n# 7,LPUSH l# #,EXEC;EVAL redis.call('RPUSH'|'l#'|redis.call('INCR'|'n#')) 0";
+    let (kinds, mut dice) = (Vec::from_iter(kinds.split(';')), SmallRng::seed_from_u64(seed));
+    let draw = |_| {
+        let kind = kinds.choose(&mut dice).unwrap().chars();
+        let commands =
+            String::from_iter(kind.map(|it| if it == '#' { dice.random_range('1'..='9') } else { it }));
+        Vec::from_iter(commands.split(',').map(|command| words(&command.replace('|', ","))))
+    };
+    (0..count).flat_map(draw).collect()
 }
 
 #[track_caller]
