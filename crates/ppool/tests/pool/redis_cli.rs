@@ -64,16 +64,23 @@ fn each_key_of_a_snapshot_that_valkey_wrote_is_imported_or_named() {
         "SET seat ann => +OK \n HSET cart seat 7 => :1 \n HSET wide f {wide} => :1 \n RPUSH queue a => :1
          SADD fans 1 => :1 \n ZADD ranks 1 a => :1 \n XADD log 1-1 f v => $3 1-1 \n XGROUP CREATE log g 0 => +OK"
     ));
-    // These are read past, from the middle of a stream that has pending entries, and of a list.
-    let fill = "for i=1,40 do local v=string.rep(i,3e5) redis.call('XADD','long_log','*','f',v) \
+    // The check of the file reads past these, from the middle of a stream that has pending entries, and of a list.
+    let fill = "for i=1,12 do local v=string.rep(i,3e5) redis.call('XADD','long_log','*','f',v) \
         redis.call('RPUSH','long_queue',v) redis.call('HSET','long_cart',i,v) end return 1";
     assert_eq!(testkit::Redis::connect(&address).call(&["EVAL", fill, "0"]), Reply::Integer(1));
     theirs.expect(
-        "XGROUP CREATE long_log g 0 => +OK \n XREADGROUP GROUP g c COUNT 1 STREAMS long_log > => *1... \n SAVE => +OK",
+        "XGROUP CREATE long_log g 0 => +OK \n XREADGROUP GROUP g c COUNT 1 STREAMS long_log > => *1...
+         SETRANGE huge 20000000 x => :20000001 \n SAVE => +OK",
     );
     let report = pool.run(&["import", "--leave-out-unfit", &pool.path("dump.rdb")]);
-    for line in ["imported 3 keys", "lists: 2", "out sets: 1", "sorted sets: 1", "streams: 2", "1 MiB: 1"] {
+    for line in ["imported 10 keys", "cannot take \"huge\"", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
-    assert_eq!(pool.run(&["get", "seat"]).trim_end(), "ann");
+    let reads = "GET seat,HGETALL cart,HGET wide f,LRANGE queue 0 -1,SMEMBERS fans,ZSCORE ranks a,XRANGE log - +,\
+                 XPENDING long_log g,XLEN long_log,LINDEX long_queue 11,HGET long_cart 12";
+    let mut ours = Wire::connect(&pool.node("gateway0").addr);
+    for read in reads.split(',') {
+        let expected = theirs.call(read);
+        testkit::eventually(read, || ours.call(read) == expected);
+    }
 }
