@@ -127,3 +127,5 @@ Now it costs at most eight breaks. With the long memory, two servers lost 2% of 
 **Test.** `a_snapshot_is_not_starved_by_transfers` runs 40 seeds where it ran two. It passed 80 with no refused snapshot, and with a third luck the eleventh had one. So the starvation is about ten times rarer, and not gone, and two seeds of the 40 may have one.
 Its other limit is the same, and it has the limit of 1% that `few_calls_are_refused_in_a_long_line…` had on eight.
 That test and the expected failure are gone. More servers, or longer lines, still have refusals. One line for all servers, in the order of age, has not been built.
+
+**Since then** claims by age have [replaced this rule](folding.md#turns-among-servers), and the test allows no refusal.

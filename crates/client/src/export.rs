@@ -175,7 +175,8 @@ impl Reader<'_> {
                 |is_wanted: fn(&Entry) -> bool| Vec::from_iter(entries.iter().copied().filter(is_wanted));
             let intents = those(|entry| entry.effect() == Some(Effect::Replace));
             step.fetch(source, &intents, None).await?;
-            let noted = Noted::all(&intents, &step.blobs.borrow(), |_| true);
+            let noted =
+                Noted::all(&intents, &step.blobs.borrow(), |_| true).map_err(|_| replica::Fault::Damaged)?;
             let values = scan::items(self.shared, step, source, those(|it| it.role == Role::Value)).await?;
             let staged = scan::items(self.shared, step, source, those(|it| it.role == Role::Staged)).await?;
             Ok((values, staged, intents, noted))

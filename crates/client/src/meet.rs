@@ -28,6 +28,10 @@ use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, Update};
 
 /// The least that a transaction that has intents of its own waits for a younger one. Each may be waiting for the other.
 const YOUNGER_ROUND_TRIPS: u32 = 16;
+const YOUNGER_COMMITS: u32 = 6;
+/// A transaction stands back for older ones for at most twice this long at first, and for this share of its time left.
+const STAND_BACK_ROUND_TRIPS: u32 = 32;
+const STAND_BACK_SHARE: u32 = 8;
 /// What a plain call keeps of its time, however alive its rival is. It may have to abort several, one after another.
 const KEPT_ROUND_TRIPS: u32 = 64;
 /// However long a blocked call pauses, it has time for this many more pauses.
@@ -107,6 +111,8 @@ pub struct Errand<'a> {
     pub deadline: Time,
     origin: Origin,
     progress: Option<&'a Progress>,
+    /// When its transaction began, if that [stands back](Errand::stand_back) for older ones. Otherwise zero.
+    began_ms: u64,
     /// It is part of a slow transaction.
     is_slow: bool,
     /// While it tidies up, it has at least this long after each tag that is done.
@@ -125,6 +131,7 @@ impl<'a> Errand<'a> {
             deadline,
             origin: Origin::Transaction,
             progress: None,
+            began_ms: 0,
             is_slow: false,
             renewal: Duration::ZERO,
             recall: None,
@@ -138,8 +145,8 @@ impl<'a> Errand<'a> {
         Errand { origin: Origin::Get, ..Errand::new(shared, deadline) }
     }
 
-    pub fn of_coordinator(self, progress: &'a Progress, is_slow: bool) -> Errand<'a> {
-        Errand { progress: Some(progress), is_slow, ..self }
+    pub fn of_coordinator(self, progress: &'a Progress, began_ms: u64, is_slow: bool) -> Errand<'a> {
+        Errand { progress: Some(progress), began_ms, is_slow, ..self }
     }
 
     /// For the commit, which alone makes a transaction happen.
@@ -304,9 +311,9 @@ impl<'a> Errand<'a> {
     async fn trace_once(self, &Noted { id, ref key, ref note, .. }: &Noted) -> Result<Option<Noted>, Error> {
         let anchor = note.keys.get(..1).ok_or(Error::Corrupt)?;
         let is_wanted = move |noted: &Noted| noted.id == id && !noted.is_receipt;
-        let look =
-            move |update: &mut Update| (update.decision(id), update.decisions().into_iter().find(is_wanted));
+        let look = move |update: &mut Update| (update.decision(id), update.decisions());
         let (decision, noted) = self.repeatable(anchor, NOTES, None, look).await?;
+        let noted = noted?.into_iter().find(is_wanted);
         if noted.is_none() {
             let end = move |update: &mut Update| match decision {
                 Decision::Committed => update.make_relic_of_receipt(id),
@@ -419,7 +426,9 @@ impl<'a> Errand<'a> {
             limit = self.time_left()? + patience;
         }
         if own.is_some_and(|own| own < (intent.note.began_ms, intent.id)) {
-            patience = patience.min(context.suspect_after().max(round_trip * YOUNGER_ROUND_TRIPS));
+            let needed =
+                (round_trip * YOUNGER_ROUND_TRIPS).max(self.shared.commit_length() * YOUNGER_COMMITS);
+            patience = patience.min(context.suspect_after().max(needed));
             if has_waited && intent.note.patience >= SLOW_PATIENCE && intent.closes {
                 // A slow rival will not end in that time, but the one that was aborted before it would be back.
                 patience = Duration::ZERO;
@@ -429,8 +438,6 @@ impl<'a> Errand<'a> {
         let (mut aborts_at, mut last_pulse) = (began + patience, None);
         while let (Verdict::Wait, pulse) = self.settle(intent, host.now() >= aborts_at).await? {
             let now = host.now();
-            let waited_ms = context.clock.now().unix_ms().saturating_sub(intent.note.began_ms);
-            self.shared.lines.note_rival(&intent.key, Duration::from_millis(waited_ms));
             if last_pulse.replace(pulse).is_some_and(|last| last != pulse) {
                 aborts_at = (now + patience).min(began + limit);
             }
@@ -460,9 +467,12 @@ impl<'a> Errand<'a> {
         }
         *times_blocked += 1;
         let (intents, committed) = match obstacle {
-            CROWDED => self.repeatable(keys, Needs::AllNotes, None, |update| update.crowd()).await?,
-            _ => (self.repeatable(keys, NOTES, None, |update| update.intents()).await?, Vec::new()),
+            CROWDED => self.repeatable(keys, Needs::AllNotes, None, |update| update.crowd()).await??,
+            _ => (self.repeatable(keys, NOTES, None, |update| update.intents()).await??, Vec::new()),
         };
+        if own.is_none() && !self.is_slow {
+            self.stand_back(&intents, *times_blocked).await?;
+        }
         let is_own = |intent: &Noted| own.is_some_and(|(_, id)| id == intent.id);
         // One after another, the first key could be taken again before the last is free.
         let (rivals, has_waited) = (intents.iter().filter(|intent| !is_own(intent)), *times_blocked > 1);
@@ -474,6 +484,22 @@ impl<'a> Errand<'a> {
             let Some(decision) = decision else { continue };
             let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
             self.conclude(decision.id, decision.key, others).await?;
+        }
+        Ok(())
+    }
+
+    /// For a transaction that has no intents. A much older rival has waited for long, so others are waiting that are older
+    /// too. This leaves the next gaps to them, and so servers take their turns roughly in the order in which they came.
+    async fn stand_back(self, rivals: &[Noted], times_blocked: u32) -> Result<(), Error> {
+        // A slow rival is old without having waited.
+        let quick = rivals.iter().filter(|rival| !(rival.closes && rival.note.patience >= SLOW_PATIENCE));
+        let lead_ms = quick.map(|rival| self.began_ms.saturating_sub(rival.note.began_ms)).max().unwrap_or(0);
+        // The rival's clock may only be behind.
+        let longest =
+            self.shared.context().round_trip.get() * (STAND_BACK_ROUND_TRIPS << times_blocked.min(16));
+        if lead_ms > 0 {
+            let length = (Duration::from_millis(lead_ms) / 2).min(longest);
+            self.pause(length.min(self.time_left()? / STAND_BACK_SHARE)).await;
         }
         Ok(())
     }
@@ -497,10 +523,11 @@ impl<'a> Errand<'a> {
             match self.repeatable(&keys, needs, None, look.clone()).await? {
                 (_, true, _) => self.clear(BLOCKED, &keys, None, &mut times_blocked).await?,
                 (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
-                (found, _, Some((_, intents))) if self.may_read_past(&intents, is_first_look).await? => {
-                    return Ok(found);
+                (found, _, Some((_, intents))) => {
+                    if self.may_read_past(&intents?, is_first_look).await? {
+                        return Ok(found);
+                    }
                 }
-                _ => {}
             }
             is_first_look = false;
         }
@@ -595,7 +622,8 @@ impl Janitor {
             update.drop_orphans();
             (update.intents(), update.decisions())
         };
-        let (mut intents, mut decisions) = errand.repeatable(&[key], NOTES, None, look).await?;
+        let (intents, decisions) = errand.repeatable(&[key], NOTES, None, look).await?;
+        let (mut intents, mut decisions) = (intents?, decisions?);
         let now_ms = self.0.context().clock.now().unix_ms();
         let is_old = |noted: &Noted| {
             Duration::from_millis(now_ms.abs_diff(noted.note.began_ms)) > noted.note.patience * 2 + timeout

@@ -132,7 +132,8 @@ impl Janitor {
                     let name = step.blob(bearer).map(|blob| Bytes::copy_from_slice(&blob.key));
                     findings.borrow_mut().changed.entry(id).or_default().extend(name);
                 }
-                Ok(Noted::all(&entries, &step.blobs.borrow(), |entry| entry.role == Role::Intent))
+                Noted::all(&entries, &step.blobs.borrow(), |entry| entry.role == Role::Intent)
+                    .map_err(|_| replica::Fault::Damaged)
             };
             match Retry::new(node, bucket, self.0.host().now() + timeout).run(read).await {
                 Ok(intents) => Ok(intents),

@@ -18,10 +18,12 @@
 //! error is an answer like any other. A run that fails has only read, and counts only if its keys were a snapshot.
 
 mod attempt;
+mod fold;
+mod precedence;
 mod slow;
+mod turn;
 
-use std::any::Any;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
@@ -29,17 +31,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
-use futures::channel::oneshot;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use protocol::Timeline;
 use replica::{PoolTime, Stamp};
 
 pub use self::slow::run_slowly;
+pub use self::turn::run;
 use crate::call::Trail;
 use crate::error::Error;
-use crate::line::Places;
 use crate::meet::{Errand, Progress, calls_at_once};
+use crate::member::Member;
+pub use crate::member::Reading;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::{CALL_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
@@ -48,11 +51,11 @@ use crate::update::{Changes, Directory, Effects, Excerpt, KeyChange, LAPSED, Nee
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
 const PATIENCE_FACTOR: u32 = 4;
 
-/// After this many transactions from one [line](crate::line), a break of so many round trips gives other servers a chance.
-const STREAK_MAX: u32 = 6;
-const BREAK_ROUND_TRIPS: u32 = 12;
-/// A line that gives way takes this break, which is long enough for two of its rivals'.
-const GIVE_WAY_ROUND_TRIPS: u32 = 32;
+/// A folded transaction does without some members once it has waited for their keys so many times as long as for a box.
+const STALLS_MAX: u32 = 8;
+/// One of so few tags waits for rivals this many times as long, for its members all want much the same keys.
+const FEW_TAGS: usize = 5;
+const CONTESTED_FACTOR: u32 = 8;
 
 /// A change that only reads takes intents once its keys have changed under it this often. They hold up every writer.
 const SNAPSHOT_ROUNDS_MAX: usize = 8;
@@ -66,27 +69,8 @@ const TOO_MANY_BYTES: Error = Error::Invalid(
     "an update across tags reads at most 16 MiB and writes at most 16 MiB; split it into several",
 );
 
-/// How much an update across tags reads.
-#[doc(hidden)]
-pub struct Reading {
-    /// If not, the change may ask for versions, kinds and lengths, and may put and delete. Anything else panics.
-    pub values: bool,
-    /// If not, it does not wait in line behind writers, unless its keys keep changing.
-    pub may_write: bool,
-    /// Asked before values are kept, with their length so far. If it says no, the update fails with
-    /// [`Reading::REFUSED`], after asking once more for all that it needs.
-    pub may_keep: Box<dyn Fn(usize) -> bool>,
-}
-
-impl Reading {
-    /// For a change of which nothing is known.
-    pub fn all() -> Reading {
-        Reading { values: true, may_write: true, may_keep: Box::new(|_| true) }
-    }
-
-    /// The update is within the limits, but its caller has no memory for it now.
-    pub const REFUSED: Error = Error::Invalid("no memory was granted for the values of an update");
-}
+/// The keys of some members keep the others waiting. No caller sees this.
+const STALLED: Error = Error::Invalid("a folded transaction waits for some of its members");
 
 /// Counts the bytes of values that a transaction has read.
 struct Meter {
@@ -100,6 +84,8 @@ struct Tag {
     /// Its part of the meter's total.
     kept_bytes: Rc<Cell<usize>>,
     trail: Trail,
+    /// Its last call is in flight, or has failed.
+    is_awaited: Cell<bool>,
 }
 
 /// A run of the change.
@@ -109,8 +95,7 @@ struct Run<T> {
     changes: Option<Changes>,
     /// It was told this microsecond, which all its buckets must get.
     stamp: Option<Stamp>,
-    /// It has a stamp, or changes that depend on the time, so it counts only if its keys were closed when it ran.
-    must_close: bool,
+    rests_on_time: bool,
 }
 
 /// What has been read of each tag, and the run on that.
@@ -124,13 +109,13 @@ struct Coordinator {
     deadline: Time,
     began: Time,
     /// When it had done waiting in line.
-    began_work: Cell<Time>,
+    began_work: Time,
     began_ms: u64,
     /// What its calls count as having waited.
     waited: Duration,
     /// That of the present attempt, and of all that it has read.
     timeline: Cell<Timeline>,
-    /// The first has the anchor. They are sorted, so transactions on the same two tags queue at the first of them.
+    /// The first has the anchor. Unless it is folded they are sorted, so that transactions on the same two tags queue at the first.
     tags: Vec<Tag>,
     directory: Rc<Directory>,
     meter: Rc<Meter>,
@@ -138,64 +123,46 @@ struct Coordinator {
     is_slow: bool,
     /// It has given up reading in the gaps between other transactions, and would not find one for its anchor either.
     is_starved: Cell<bool>,
-    /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
-    puts: Cell<bool>,
+    /// Those whose changes its commit would carry.
+    writers: RefCell<Vec<Rc<Member>>>,
+    /// The numbers of each member's tags. Empty unless it is [folded](fold).
+    tags_of_members: Vec<Vec<usize>>,
+    /// How many calls on its tags have succeeded.
+    calls_done: Cell<u64>,
     /// The latest stamp that its intents have met.
     stamp: Cell<Option<Stamp>>,
+    /// An older transaction waits for one of its buckets, and has [precedence].
+    has_senior: Cell<bool>,
+    /// Its attempt has all its intents, which now keep its rivals out.
+    has_intents: Cell<bool>,
+    /// That of a slow transaction, which has no members.
     recall: Option<Recall>,
+}
+
+/// A transaction keeps the age of a caller that has `waited` before, so that in the end it is the oldest.
+fn began_ms(shared: &Shared, waited: Duration) -> u64 {
+    shared.context().clock.now().unix_ms().saturating_sub(waited.as_millis() as u64)
 }
 
 /// Sorts distinct keys into tags, and checks the limits.
-pub fn group(mut keys: Vec<Bytes>) -> Result<Vec<Vec<Bytes>>, Error> {
-    keys.sort_unstable_by(|one, other| (layout::tag(one), one).cmp(&(layout::tag(other), other)));
-    keys.dedup();
-    let tags = keys.chunk_by(|one, next| layout::tag(one) == layout::tag(next));
-    if keys.is_empty() || keys.len() > UPDATE_KEYS_MAX || tags.clone().any(|tag| tag.len() > CALL_KEYS_MAX) {
+pub fn group(keys: Vec<Bytes>) -> Result<Vec<Vec<Bytes>>, Error> {
+    let tags = sort_into_tags(keys);
+    let lengths = || tags.iter().map(Vec::len);
+    if !(1..=UPDATE_KEYS_MAX).contains(&lengths().sum()) || lengths().any(|length| length > CALL_KEYS_MAX) {
         return Err(TOO_MANY_KEYS);
     }
-    Ok(tags.map(<[_]>::to_vec).collect())
+    Ok(tags)
 }
 
-/// Runs `change` on the keys of several `tags`. Its caller has `waited` in earlier ones. It has a task of its own, which goes on to tidy up after the answer.
-pub async fn run<T: 'static>(
-    shared: &Rc<Shared>,
-    tags: Vec<Vec<Bytes>>,
-    reading: Reading,
-    (waited, deadline): (Duration, Time),
-    recall: Option<Recall>,
-    mut change: impl FnMut(&mut Update) -> T + 'static,
-) -> Result<T, Error> {
-    let change: AnyChange = Box::new(move |update| Box::new(change(update)));
-    let coordinator =
-        Coordinator { recall, waited, ..Coordinator::new(shared, tags, reading, (waited, deadline)) };
-    let output = start(shared, coordinator, change).await.unwrap_or(Err(Error::Unknown))?;
-    Ok(*output.downcast().expect("it is what the change has returned"))
+fn sort_into_tags(mut keys: Vec<Bytes>) -> Vec<Vec<Bytes>> {
+    keys.sort_unstable_by(|one, other| (layout::tag(one), one).cmp(&(layout::tag(other), other)));
+    keys.dedup();
+    keys.chunk_by(|one, next| layout::tag(one) == layout::tag(next)).map(<[_]>::to_vec).collect()
 }
 
-/// A change with no type of its own. Otherwise the whole coordinator would be compiled again for each closure.
-type AnyChange = Box<dyn FnMut(&mut Update) -> Box<dyn Any>>;
-
-fn start(
-    shared: &Rc<Shared>,
-    coordinator: Coordinator,
-    mut change: AnyChange,
-) -> oneshot::Receiver<Result<Box<dyn Any>, Error>> {
-    let (answer, outcome) = oneshot::channel();
-    shared.context().stats().transactions += 1;
-    shared.spawn_awaited(async move {
-        let outcome = loop {
-            match coordinator.run(&mut change).await {
-                Err(Reading::REFUSED) => match coordinator.check_length().await {
-                    Ok(()) => {}
-                    Err(error) => break Err(error),
-                },
-                outcome => break outcome.map_err(|error| coordinator.explain(error)),
-            }
-        };
-        drop((change, coordinator));
-        _ = answer.send(outcome);
-    });
-    outcome
+fn directory_of(tags: &[Vec<Bytes>]) -> Rc<Directory> {
+    let numbered = tags.iter().enumerate();
+    Rc::new(numbered.flat_map(|(number, keys)| keys.iter().map(move |key| (key.clone(), number))).collect())
 }
 
 /// Replaces the excerpts of some tags by newer ones. Returns whether there were any.
@@ -204,6 +171,11 @@ fn refresh(excerpts: &mut [Excerpt], newer: impl IntoIterator<Item = Newer>) -> 
 }
 
 impl Meter {
+    /// Calls take memory too, which an update that only waits in line has no need of.
+    fn may_begin(&self) -> Result<(), Error> {
+        (self.reading.may_keep)(self.total_bytes.get()).then_some(()).ok_or(Reading::REFUSED)
+    }
+
     /// Takes an excerpt in place of the tag's last one, which had `kept_bytes`.
     fn excerpt(&self, update: &Update, kept_bytes: &Cell<usize>) -> Result<Excerpt, Error> {
         if self.reading.values {
@@ -219,24 +191,17 @@ impl Meter {
 }
 
 impl Coordinator {
-    fn new(
-        shared: &Rc<Shared>,
-        tags: Vec<Vec<Bytes>>,
-        reading: Reading,
-        (waited, deadline): (Duration, Time),
-    ) -> Coordinator {
-        let numbered = tags.iter().enumerate();
-        let directory = numbered.flat_map(|(number, keys)| keys.iter().map(move |key| (key.clone(), number)));
-        let directory = Rc::new(directory.collect());
-        let tag = |keys| Tag { keys, kept_bytes: Rc::default(), trail: Trail::default() };
+    fn new(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
+        let directory = directory_of(&tags);
+        let tag =
+            |keys| Tag { keys, kept_bytes: Rc::default(), trail: Trail::default(), is_awaited: false.into() };
         Coordinator {
             shared: shared.clone(),
             deadline,
             began: shared.host().now(),
-            began_work: shared.host().now().into(),
+            began_work: shared.host().now(),
+            began_ms: began_ms(shared, Duration::ZERO),
             waited: Duration::ZERO,
-            // It keeps its caller's age, so that in the end it is the oldest.
-            began_ms: shared.context().clock.now().unix_ms().saturating_sub(waited.as_millis() as u64),
             timeline: shared.node.map().timeline.into(),
             tags: tags.into_iter().map(tag).collect(),
             directory,
@@ -244,110 +209,139 @@ impl Coordinator {
             progress: Progress::default(),
             is_slow: false,
             is_starved: Cell::new(false),
-            puts: Cell::new(false),
+            writers: RefCell::default(),
+            tags_of_members: Vec::new(),
+            calls_done: Cell::new(0),
             stamp: Cell::new(None),
+            has_senior: Cell::new(false),
+            has_intents: Cell::new(false),
             recall: None,
         }
     }
 
     fn errand(&self) -> Errand<'_> {
+        let began_ms = if self.takes_precedence() { 0 } else { self.began_ms };
         Errand::new(&self.shared, self.deadline)
-            .of_coordinator(&self.progress, self.is_slow)
+            .of_coordinator(&self.progress, began_ms, self.is_slow)
             .within(self.timeline.get())
             .after(self.waited)
     }
 
-    /// In a full pool a writer's time goes in waiting for room, and for rivals that do. Whichever of its calls then has too
-    /// little time knows nothing of that. Each of these errors says that nothing was applied.
-    fn explain(&self, error: Error) -> Error {
-        let is_late =
-            matches!(error, Error::Unavailable | Error::Reclaiming) && self.progress.was_held_up.get();
-        let is_full = self.shared.was_full_at.get().is_some_and(|at| at >= self.began);
-        if is_late && is_full && self.puts.get() { Error::Full } else { error }
+    /// The time for a run. A dispute between clocks may have begun since its keys were read.
+    async fn agreed_time(&self) -> PoolTime {
+        let clock = &self.shared.context().clock;
+        let mut now = clock.now();
+        if now.is_vague() {
+            Box::pin(clock.await_agreement(self.began, self.deadline)).await;
+            now = clock.now();
+        }
+        now.after(now.heed(self.stamp.get()))
     }
 
-    async fn run<T>(&self, change: &mut impl FnMut(&mut Update) -> T) -> Result<T, Error> {
-        let keys = || self.tags.iter().flat_map(|tag| &tag.keys);
-        let mut first_run = None;
-        if !(self.meter.reading.may_write && self.shared.lines.have_writer(keys())) {
-            match self.read_and_run(change).await {
-                Ok(ControlFlow::Break(output)) => return output,
-                Ok(ControlFlow::Continue(run)) => first_run = Some(run),
-                Err(Error::Unknown | LAPSED) => {}
-                Err(error) => return Err(error),
+    fn is_folded(&self) -> bool {
+        !self.tags_of_members.is_empty()
+    }
+
+    fn is_late(&self, member: &Member) -> bool {
+        member.is_late_at(self.shared.host().now(), self.shared.context().round_trip.get())
+    }
+
+    /// Makes a call on some tags, and notes whether they have answered.
+    async fn call_on<T>(
+        &self,
+        tags: &[usize],
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tags.iter().for_each(|&number| self.tags[number].is_awaited.set(true));
+        let output = call.await?;
+        tags.iter().for_each(|&number| self.tags[number].is_awaited.set(false));
+        self.calls_done.update(|count| count + 1);
+        Ok(output)
+    }
+
+    /// For each member, whether one of its tags is awaited.
+    fn members_held_up(&self) -> impl Iterator<Item = bool> {
+        self.tags_of_members.iter().map(|tags| tags.iter().any(|&number| self.tags[number].is_awaited.get()))
+    }
+
+    /// Does `work`, unless only some members' keys keep it waiting for long. Then it is dropped, and is [`STALLED`].
+    async fn unless_stalled<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        if !self.is_folded() {
+            return work.await;
+        }
+        let watch = async {
+            // Several short sleeps, so that a pause of this process is not taken for a stall.
+            let mut stalls = 0;
+            let is_contested = || self.tags.len() <= FEW_TAGS && self.progress.was_held_up.get();
+            while stalls < STALLS_MAX * if is_contested() { CONTESTED_FACTOR } else { 1 } {
+                let before = self.calls_done.get();
+                self.shared.host().sleep(self.shared.context().patience()).await;
+                let held_up = || self.members_held_up().filter(|&is_held_up| is_held_up).count();
+                let is_stalled =
+                    self.calls_done.get() == before && (1..self.tags_of_members.len()).contains(&held_up());
+                stalls = if is_stalled { stalls + 1 } else { 0 };
             }
-        }
-        let places = self.shared.lines.join(keys()).ok_or(Error::Unavailable)?;
-        if !places.is_first() {
-            first_run = None;
-            self.progress.was_held_up.set(true);
-            self.await_turn(&places).await?;
-        }
+            Err(STALLED)
+        };
+        select(pin!(work), pin!(watch)).await.factor_first().0
+    }
+
+    /// Makes attempts for `members`, who have the turn in their lines, until one counts.
+    async fn take_turn<T>(
+        &self,
+        members: &[Rc<Member>],
+        first_run: Option<FirstRun<T>>,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
+    ) -> Result<T, Error> {
         // It may be waiting for boxes that those behind it do not need. Otherwise they would only be more rivals.
         let step_aside = async {
             let patience = || self.shared.context().suspect_after() * PATIENCE_FACTOR * 2;
             while !self.progress.is_stuck_during(self.shared.host().sleep(patience())).await {}
-            places.step_aside();
+            members.iter().for_each(|member| self.shared.lines.leave(member));
             std::future::pending().await
         };
-        let attempts = self.keep_trying(first_run, &places, change);
+        let attempts = self.in_order(self.keep_trying(first_run, change));
         select(pin!(attempts), pin!(step_aside)).await.factor_first().0
     }
 
-    async fn await_turn(&self, places: &Places<'_>) -> Result<(), Error> {
-        let host = self.shared.host();
-        let (joined_at, time_left) = (host.now(), self.errand().time_left()?);
-        let turn = host.timeout(time_left * 3 / 4, places.turn()).await;
-        if host.now() < joined_at + time_left / 4 {
-            places.note_short_wait();
-        }
-        let take_a_break = async |round_trips| {
-            let pause = self.shared.context().round_trip.get() * round_trips;
-            host.sleep(pause.min(self.errand().time_left()? / 4)).await;
-            Ok::<_, Error>(())
-        };
-        match turn {
-            Some(_) if places.should_give_way(host.now() - self.began) => {
-                take_a_break(GIVE_WAY_ROUND_TRIPS).await?
-            }
-            Some(streak) if streak.is_multiple_of(STREAK_MAX) => take_a_break(BREAK_ROUND_TRIPS).await?,
-            Some(_) => {}
-            None if places.find_overload() => return Err(Error::Unavailable),
-            None => places.step_aside(),
-        }
-        self.began_work.set(host.now());
-        Ok(())
+    /// Does `work`, and keeps its [place](precedence) among other servers' transactions meanwhile.
+    async fn in_order<T>(&self, work: impl Future<Output = T>) -> T {
+        select(pin!(work), pin!(self.keep_place())).await.factor_first().0
     }
 
     async fn keep_trying<T>(
         &self,
         mut first_run: Option<FirstRun<T>>,
-        places: &Places<'_>,
-        change: &mut impl FnMut(&mut Update) -> T,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<T, Error> {
         loop {
             self.errand().time_left()?;
+            let mut has_tried = false;
             let attempt = async {
                 let (excerpts, run) = match first_run.take() {
                     Some(run) => run,
                     None => {
                         self.timeline.set(self.shared.node.map().timeline);
-                        match self.read_and_run(change).await? {
+                        match self.unless_stalled(self.read_and_run(change)).await? {
                             ControlFlow::Break(output) => return Ok(Some(output)),
                             ControlFlow::Continue(run) => run,
                         }
                     }
                 };
-                if run.writes() {
-                    places.note_write();
+                if self.await_seniors().await? {
+                    // What it has read is out of date.
+                    return Ok(None);
                 }
+                has_tried = true;
                 self.attempt(excerpts, run, change).await
             };
-            match attempt.await {
+            let outcome = attempt.await;
+            self.has_intents.set(false);
+            match outcome {
                 Ok(Some(outcome)) => return outcome,
                 // No commit has been sent, so whatever became of that write, the transaction has not happened.
                 Ok(None) | Err(Error::Unknown | PARTED | LAPSED) => {
-                    self.shared.context().stats().transactions_repeated += 1
+                    self.shared.context().stats().transactions_repeated += u64::from(has_tried)
                 }
                 Err(error) => return Err(error),
             }
@@ -357,9 +351,12 @@ impl Coordinator {
     /// Breaks with the output if the change only reads, and needs no intents.
     async fn read_and_run<T>(
         &self,
-        change: &mut impl FnMut(&mut Update) -> T,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
+        self.meter.may_begin()?;
         let (host, patience) = (self.shared.host(), self.errand().time_left()? / GAPS_SHARE);
+        // Its time in line counts too.
+        let patience = patience.saturating_sub(host.now() - self.began);
         let is_starved = async {
             host.sleep(patience).await;
             while !self.progress.is_pausing() {
@@ -373,19 +370,19 @@ impl Coordinator {
         // What lies beside an intent may be out of date. But each key is checked again as it gets one of its own.
         let needs = Needs::Intents { values: self.meter.reading.values, notes: false };
         let excerpts = self.for_each(0..self.tags.len(), |number| self.read_for(needs, number)).await?;
-        let run = self.apply(&excerpts, change).await;
+        let run = change(&excerpts).await;
         Ok(ControlFlow::Continue((excerpts, run)))
     }
 
     /// The same, but it reads each key only while no other transaction is about to change it.
     async fn read_in_gaps<T>(
         &self,
-        change: &mut impl FnMut(&mut Update) -> T,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<ControlFlow<Result<T, Error>, FirstRun<T>>, Error> {
         let numbers = || 0..self.tags.len();
         let looks_until = self.shared.host().now() + self.errand().time_left()? / SNAPSHOT_SHARE;
         let mut excerpts = self.for_each(numbers(), |number| self.read(number)).await?;
-        let mut run = self.apply(&excerpts, change).await;
+        let mut run = change(&excerpts).await;
         for _ in 0..SNAPSHOT_ROUNDS_MAX {
             if run.writes() {
                 break;
@@ -396,8 +393,8 @@ impl Coordinator {
             if !refresh(&mut excerpts, newer.into_iter().flatten()) {
                 return Ok(ControlFlow::Break(run.output));
             }
-            run = self.apply(&excerpts, change).await;
-            if self.shared.host().now() > looks_until {
+            run = change(&excerpts).await;
+            if self.shared.host().now() + (self.began_work - self.began) > looks_until {
                 break;
             }
         }
@@ -428,13 +425,19 @@ impl Coordinator {
         let tag = &self.tags[number];
         let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());
         let look = move |update: &mut Update| meter.excerpt(update, &kept_bytes);
-        self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look).await
+        self.call_on(
+            &[number],
+            self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look),
+        )
+        .await
     }
 
     async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Newer>, Error> {
         let look = |update: &mut Update| Ok(update.witnesses());
         let keys = &self.tags[number].keys;
-        let witnesses = self.errand().call_past_rivals(keys, Needs::Versions, None, None, look).await?;
+        let witnesses = self
+            .call_on(&[number], self.errand().call_past_rivals(keys, Needs::Versions, None, None, look))
+            .await?;
         if witnesses == read.witnesses() {
             return Ok(None);
         }
@@ -451,14 +454,15 @@ impl Coordinator {
                 measured => measured,
             }
         };
+        self.tags.iter().for_each(|tag| tag.kept_bytes.set(0));
+        self.meter.total_bytes.set(0);
+        self.meter.may_begin()?;
         let mut before = Vec::new();
         loop {
             self.errand().time_left()?;
             let now = self.for_each(&self.tags, measure_tag).await?;
             let total_bytes = now.iter().map(|(_, bytes)| bytes).sum();
             if total_bytes <= UPDATE_BYTES_MAX {
-                self.tags.iter().for_each(|tag| tag.kept_bytes.set(0));
-                self.meter.total_bytes.set(0);
                 return if (self.meter.reading.may_keep)(total_bytes) {
                     Ok(())
                 } else {
@@ -473,57 +477,53 @@ impl Coordinator {
             before = now;
         }
     }
-
-    async fn apply<T>(&self, excerpts: &[Excerpt], change: &mut impl FnMut(&mut Update) -> T) -> Run<T> {
-        self.apply_at(self.agreed_time().await, excerpts, change)
-    }
-
-    /// The time for a run. A dispute between clocks may have begun since its keys were read.
-    async fn agreed_time(&self) -> PoolTime {
-        let clock = &self.shared.context().clock;
-        let mut now = clock.now();
-        if now.is_vague() {
-            Box::pin(clock.await_agreement(self.began, self.deadline)).await;
-            now = clock.now();
-        }
-        now.after(now.heed(self.stamp.get()))
-    }
-
-    fn apply_at<T>(
-        &self,
-        now: PoolTime,
-        excerpts: &[Excerpt],
-        change: impl FnOnce(&mut Update) -> T,
-    ) -> Run<T> {
-        let change = |update: &mut Update| (change(update), update.has_told_time());
-        let bytes =
-            |change: &KeyChange| if let KeyChange::Put { value, .. } = change { value.len() } else { 0 };
-        let written_bytes =
-            |changes: &Changes| changes.iter().flat_map(|tag| tag.iter()).map(bytes).sum::<usize>();
-        let outcome = Update::run_across(excerpts.iter(), &self.directory, now, change);
-        let is_put = |change: &KeyChange| matches!(change, KeyChange::Put { .. });
-        let puts = |changes: &Changes| changes.iter().any(|tag| tag.iter().any(is_put));
-        self.puts.set(matches!(&outcome, Ok((_, Effects { changes: Some(changes), .. })) if puts(changes)));
-        match outcome {
-            Ok((_, Effects { changes: Some(changes), .. })) if written_bytes(&changes) > UPDATE_BYTES_MAX => {
-                Run::failed(TOO_MANY_BYTES)
-            }
-            Ok(((output, told_time), Effects { changes, stamp })) => {
-                let rests_on_time = told_time || excerpts.iter().any(Excerpt::has_deadline);
-                let must_close = stamp.is_some() || (rests_on_time && changes.is_some());
-                Run { output: Ok(output), changes, stamp, must_close }
-            }
-            Err(error) => Run::failed(error),
-        }
-    }
 }
 
 impl<T> Run<T> {
-    fn failed(error: Error) -> Run<T> {
-        Run { output: Err(error), changes: None, stamp: None, must_close: false }
+    fn of(
+        excerpts: &[Excerpt],
+        directory: &Rc<Directory>,
+        now: PoolTime,
+        change: impl FnOnce(&mut Update) -> T,
+    ) -> Run<T> {
+        // A change that panics may have read it.
+        let mut told_time = true;
+        let change = |update: &mut Update| {
+            let output = change(update);
+            told_time = update.has_told_time();
+            output
+        };
+        let (output, changes, stamp) = match Update::run_across(excerpts.iter(), directory, now, change) {
+            Ok((output, Effects { changes, stamp })) => (Ok(output), changes, stamp),
+            Err(error) => (Err(error), None, None),
+        };
+        let rests_on_time = told_time || excerpts.iter().any(Excerpt::has_deadline);
+        Run { output, changes, stamp, rests_on_time }.within_limit()
+    }
+
+    fn within_limit(self) -> Run<T> {
+        if self.values().map(Bytes::len).sum::<usize>() <= UPDATE_BYTES_MAX {
+            return self;
+        }
+        Run { output: Err(TOO_MANY_BYTES), changes: None, stamp: None, ..self }
+    }
+
+    fn values(&self) -> impl Iterator<Item = &Bytes> {
+        let changes = self.changes.iter().flatten().flat_map(|tag| tag.iter());
+        changes
+            .filter_map(|change| if let KeyChange::Put { value, .. } = change { Some(value) } else { None })
+    }
+
+    fn puts(&self) -> bool {
+        self.values().next().is_some()
     }
 
     fn writes(&self) -> bool {
         self.changes.is_some() || self.stamp.is_some()
+    }
+
+    /// It has a stamp, or changes that depend on the time, so it counts only if its keys were closed when it ran.
+    fn must_close(&self) -> bool {
+        self.stamp.is_some() || (self.rests_on_time && self.changes.is_some())
     }
 }

@@ -67,6 +67,19 @@ impl dyn Host {
         self.timeout(duration, std::future::pending::<()>()).await;
     }
 
+    /// Lets the thread's other tasks run.
+    pub async fn yield_now(&self) {
+        let mut has_yielded = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            self.wake_at(self.now(), context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
     /// Sleeps until the next multiple of `period`. Chores that come round at such times wake their thread once between
     /// them, and share their frames.
     pub async fn sleep_to_beat(&self, period: Duration) {

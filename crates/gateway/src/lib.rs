@@ -33,6 +33,7 @@ pub mod claim;
 mod cluster;
 mod commands;
 mod connection;
+mod demand;
 mod dispatch;
 mod door;
 mod draft;

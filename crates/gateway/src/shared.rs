@@ -10,6 +10,7 @@ use crate::activity::Activity;
 use crate::args::Order;
 use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
+use crate::demand::Demand;
 use crate::door::Door;
 use crate::guesses::Guesses;
 use crate::helpers::Helpers;
@@ -74,6 +75,7 @@ pub struct Shared {
     pub meters: Meters,
     pub activity: Activity,
     pub mesh: Arc<Mesh>,
+    pub demand: Demand,
     /// Set once the gateway has been told to stop. Connections then answer what they have been sent, and close.
     pub stopping: AtomicBool,
     /// How often a thread has found its pool made anew. Versions of two pools cannot be compared.

@@ -96,7 +96,7 @@ pub async fn survey(step: &Step) -> Result<Option<LostBucket>, Fault> {
         older_keys: Vec::new(),
         unreadable_keys: Vec::new(),
         keys_in_doubt: Vec::new(),
-        commits: Noted::all(&kept.entries, &step.blobs.borrow(), is_commit),
+        commits: Noted::all(&kept.entries, &step.blobs.borrow(), is_commit).map_err(|_| Fault::Damaged)?,
     };
     let Some((holder, highest)) = highest else { return Ok(Some(lost)) };
     let answers = step.heard().answers;

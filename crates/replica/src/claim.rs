@@ -45,17 +45,28 @@ impl ClaimWord {
 impl Step {
     /// Asks for the bucket's claim. It is on the primary of the first view, or else on the next box that is willing.
     pub fn ask_claims(&self) -> Option<Claims> {
+        Some(Claims::ask(self.lease_for_claims()?, self.bucket))
+    }
+
+    /// Asks for a second claim, which is made by transactions that wait for one another.
+    pub fn ask_waiters(&self) -> Option<Claims> {
+        Some(Claims::ask_on(self.lease_for_claims()?, !self.bucket.to_word()))
+    }
+
+    fn lease_for_claims(&self) -> Option<Rc<Lease>> {
         let (group, willing) = (self.group(), self.willing());
         let replicas = [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
-        let lease =
-            self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone();
-        Some(Claims::ask(lease, self.bucket))
+        Some(self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone())
     }
 }
 
 impl Claims {
     pub(crate) fn ask(lease: Rc<Lease>, bucket: Bucket) -> Claims {
-        let hash = ((bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        Claims::ask_on(lease, bucket.to_word() + 1)
+    }
+
+    fn ask_on(lease: Rc<Lease>, subject: u64) -> Claims {
+        let hash = (subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let answer =
             lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
         Claims { answer, lease, hash }

@@ -38,7 +38,7 @@ pub enum Act {
     UpdateBesideCounter,
     /// The same, on another key of the bucket that the puts go to.
     UpdateBesideValue,
-    /// An update that also sets a time to live, as a rate limiter does.
+    /// An update that also reads the time and sets a deadline, as a rate limiter does.
     UpdateInTime,
     Get,
     /// A get by an update that also asks for the time.
@@ -295,7 +295,7 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
                 update.put_expiring(
                     &value,
                     update.value_bytes(&value).to_string(),
-                    Expiry::After(ms(60_000)),
+                    Expiry::At(update.now() + ms(60_000)),
                 );
             };
             server.update([format!("{{value {key}}}")], renew).await

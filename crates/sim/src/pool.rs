@@ -276,6 +276,7 @@ impl Pool {
                     ("increments combined", stats.combined),
                     ("lost races", stats.lost_races),
                     ("transactions", stats.transactions),
+                    ("transactions folded", stats.transactions_folded),
                     ("transactions repeated", stats.transactions_repeated),
                     ("writes in doubt", stats.doubts),
                     ("cache hits", stats.cache_hits),

@@ -16,6 +16,7 @@ use replica::Stamp;
 use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
 use crate::meet::{Errand, Place, Seniority};
+use crate::recall::Recall;
 use crate::types::VALUE_BYTES_MAX;
 use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, MOVED, Needs, PARTED, Update, Wording};
 
@@ -79,11 +80,11 @@ impl Coordinator {
         &self,
         mut excerpts: Vec<Excerpt>,
         run: Run<T>,
-        change: &mut impl FnMut(&mut Update) -> T,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<Option<Result<T, Error>>, Error> {
         let attempt = self.new_attempt(Duration::ZERO)?;
         let prepared = {
-            let prepare = pin!(self.prepare(&attempt, &mut excerpts, run, change));
+            let prepare = pin!(self.unless_stalled(self.prepare(&attempt, &mut excerpts, run, change)));
             select(prepare, pin!(self.show_life(&attempt))).await.factor_first().0
         };
         drop(excerpts);
@@ -129,8 +130,8 @@ impl Coordinator {
     pub(super) fn new_attempt(&self, patience_min: Duration) -> Result<Attempt, Error> {
         let (host, began_ms) = (self.shared.host(), self.began_ms);
         // It grows with each attempt, so that even a large transaction gets the time that it needs.
-        let patience =
-            (self.shared.context().suspect_after() + (host.now() - self.began_work.get())) * PATIENCE_FACTOR;
+        let step = self.shared.context().suspect_after().max(self.shared.commit_length() * 2);
+        let patience = (step + (host.now() - self.began_work)) * PATIENCE_FACTOR;
         let patience = patience.max(patience_min).min(self.deadline.saturating_sub(self.began));
         let geometry = &self.shared.node.geometry;
         let note = |tags: &[Tag], has_aliases| {
@@ -164,14 +165,18 @@ impl Coordinator {
         attempt: &Attempt,
         excerpts: &mut [Excerpt],
         run: Run<T>,
-        change: &mut impl FnMut(&mut Update) -> T,
+        change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<Prepared<T>, Error> {
-        let has_changes = run.changes.is_some();
-        attempt.closes.set(run.must_close);
-        let changes = run.changes.filter(|_| !run.must_close).unwrap_or_else(|| self.no_changes());
+        let (has_changes, must_close) = (run.changes.is_some(), run.must_close());
+        attempt.closes.set(must_close);
+        let changes = run.changes.filter(|_| !must_close).unwrap_or_else(|| self.no_changes());
         let mut groups = self.tags_by_bucket();
         let (mut newer, refusal) = self.stage_all(attempt, &mut groups, excerpts, &changes).await?;
+        self.has_intents.set(true);
         if let Some(refusal) = refusal {
+            if self.is_folded() {
+                return Err(refusal);
+            }
             // It counts only if the keys were as they were read, for a second run may not make that change. A look can
             // show that, and takes no room in a full pool.
             let look = |&number: &usize| self.read_if_changed(number, &excerpts[number]);
@@ -184,16 +189,17 @@ impl Coordinator {
             refusal.map_or(Ok(()), Err)?;
             newer.extend(more);
         }
-        if !refresh(excerpts, newer) && refusal.is_none() && !run.must_close {
+        let has_late_writer = self.is_folded() && self.writers.borrow().iter().any(|it| self.is_late(it));
+        if !refresh(excerpts, newer) && refusal.is_none() && !must_close && !has_late_writer {
             return Ok((run.output, has_changes));
         }
         drop(run.output);
-        let mut run = self.apply(excerpts, change).await;
-        if run.must_close && !attempt.closes.replace(true) {
+        let mut run = change(excerpts).await;
+        if run.must_close() && !attempt.closes.replace(true) {
             let changes = self.no_changes();
             let close = async |number| self.stage(attempt, &[number], None, &changes).await;
             self.for_each(0..self.tags.len(), close).await?;
-            run = self.apply(excerpts, change).await;
+            run = change(excerpts).await;
         }
         self.stage_again(attempt, run).await
     }
@@ -242,7 +248,8 @@ impl Coordinator {
         };
         // An intent that came before its decision would be taken for that of an aborted transaction.
         let mut staged = vec![stage(&groups[0]).await?];
-        let mut wave = FIRST_WAVE;
+        // Folded rivals have met at the anchor.
+        let mut wave = if self.is_folded() { groups.len() } else { FIRST_WAVE };
         self.progress.has_paused();
         while staged.len() < groups.len() {
             // The rival that it has waited for may have aborted it.
@@ -323,7 +330,8 @@ impl Coordinator {
         let note = |number: usize, changes| attempt.staged.borrow_mut()[number] = Some(changes);
         group.iter().for_each(|&number| note(number, changes[number].clone()));
         let trail = &self.tags[group[0]].trail;
-        let (newer, met) = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write).await?;
+        let call = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write);
+        let (newer, met) = self.call_on(group, call).await?;
         self.stamp.update(|latest| latest.max(met));
         newer
             .iter()
@@ -346,21 +354,32 @@ impl Coordinator {
             update.decide(id, decision);
             decision
         };
-        let errand = self.errand().with_recall(self.recall.as_ref());
-        let mut in_doubt = false;
-        loop {
+        let writers = self.writers.borrow().clone();
+        let recall = Recall::of_all(writers.iter().map(|writer| &writer.recall).chain(&self.recall));
+        let first_deadline = writers.iter().map(|writer| writer.deadline).min();
+        let (began, mut in_doubt) = (self.shared.host().now(), false);
+        let ending = loop {
             let (anchor, trail) = self.tags[0].place();
+            // It is not sent too late for any member. Once it has been, it is followed up for as long as one waits.
+            let mut errand =
+                self.errand().with_recall(Some(&recall).filter(|_| !(in_doubt && self.is_folded())));
+            errand.deadline = first_deadline.filter(|_| !in_doubt).unwrap_or(self.deadline);
             match errand.call([anchor], Needs::HEADER_ONLY, trail, commit).await {
                 Ok(decision) => match decision.fate(in_doubt) {
-                    Fate::Applied => return Ok(Ending::Committed),
-                    Fate::Dropped => return Ok(Ending::Aborted),
+                    Fate::Applied => break Ending::Committed,
+                    Fate::Dropped => break Ending::Aborted,
                     Fate::Unknown => return Err(Error::Unknown),
                 },
-                Err(LAPSED) if in_doubt => return self.withdraw(id).await,
+                Err(LAPSED) if in_doubt => break self.withdraw(id).await?,
                 Err(Error::Unknown) if self.errand().time_left().is_ok() => in_doubt = true,
                 Err(error) => return Err(if in_doubt { Error::Unknown } else { error }),
             }
+        };
+        match ending {
+            Ending::Committed => self.shared.note_commit(self.shared.host().now() - began),
+            _ => recall.note_all_in_vain(),
         }
+        Ok(ending)
     }
 
     /// For a commit that is in doubt, and may not be sent again, because a restore may have undone some of its intents.

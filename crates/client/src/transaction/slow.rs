@@ -10,7 +10,7 @@ use fabric::Time;
 use futures::future::{Either, select};
 
 use super::attempt::{Attempt, Prepared};
-use super::{Coordinator, Reading, refresh};
+use super::{Coordinator, Reading, Run, began_ms, refresh};
 use crate::error::Error;
 use crate::meet::SLOW_PATIENCE;
 use crate::recall::Recall;
@@ -29,7 +29,8 @@ pub async fn run_slowly<Seen, Thought, T>(
     think: impl AsyncFnOnce(Seen) -> Thought,
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
-    let mut coordinator = Coordinator::new(shared, tags, reading, (waited, deadline));
+    let mut coordinator = Coordinator::new(shared, tags, reading, deadline);
+    coordinator.began_ms = began_ms(shared, waited);
     (coordinator.is_slow, coordinator.recall) = (true, recall);
     shared.context().stats().transactions += 1;
     let outcome = async {
@@ -70,24 +71,39 @@ impl Coordinator {
         refresh(excerpts, newer);
 
         let now = self.agreed_time().await;
-        let seen = match self.apply_at(now, excerpts, look).output {
+        let seen = match Run::of(excerpts, &self.directory, now, look).output {
             Ok(seen) => seen,
             Err(error) => return Ok((Err(error), false)),
         };
         let mut beats = pin!(self.beat(attempt));
-        // A commit that began at the deadline would be left in doubt.
-        let thinking = self.shared.host().timeout(self.errand().time_left()? * 7 / 8, think(seen));
+        let thinking = self.think_in_time(think(seen));
         let thought = match select(pin!(thinking), &mut beats).await {
-            Either::Left((thought, _)) => thought.ok_or(Error::Unavailable)?,
+            Either::Left((thought, _)) => thought?,
             Either::Right((error, _)) => return Err(error),
         };
-        let run = self.apply_at(now, excerpts, |update| change(update, thought));
+        let run = Run::of(excerpts, &self.directory, now, |update| change(update, thought));
         // These writes must end before the tidying up begins, whatever the beats find.
         let beats = async {
             beats.await;
             std::future::pending().await
         };
         select(pin!(self.stage_again(attempt, run)), pin!(beats)).await.factor_first().0
+    }
+
+    /// One that has waited for rivals does not begin unless it has the time that the last ones took. It would keep the keys
+    /// from the others in vain.
+    async fn think_in_time<T>(&self, think: impl Future<Output = T>) -> Result<T, Error> {
+        let (host, anchor) = (self.shared.host(), self.shared.node.map().locate(&self.tags[0].keys[0]).1);
+        // A commit that began at the deadline would be left in doubt.
+        let (began, time_left) = (host.now(), self.errand().time_left()? * 7 / 8);
+        let known = Some(self.shared.think_lengths.get()).filter(|it| it.0 == anchor).map(|it| it.1);
+        if self.progress.was_held_up.get() && known.is_some_and(|[one, other]| one.min(other) > time_left) {
+            return Err(Error::Unavailable);
+        }
+        let thought = host.timeout(time_left, think).await.ok_or(Error::Unavailable)?;
+        let length = host.now() - began;
+        self.shared.think_lengths.set((anchor, [known.map_or(length, |[_, last]| last), length]));
+        Ok(thought)
     }
 
     /// Goes on until the attempt is in vain. [`Error::Unknown`] means that it has been aborted.

@@ -8,6 +8,7 @@ use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, Version, Write
 use protocol::transaction::{Decision, Effect, Verdict};
 
 use super::{KeyChange, MOVED, Update, assemble};
+use crate::error::Error;
 
 /// A value up to this long is written again when its intent is applied, if the step has it at hand.
 const RENEWED_BYTES_MAX: usize = 8 << 10;
@@ -37,8 +38,12 @@ pub(crate) struct Wording {
 
 impl Noted {
     /// Those of `entries` that are `wanted`, but each transaction once for each tag. `blobs` has their blobs.
-    /// A [relic](Entry::as_relic) is left out, so that nobody tidies it up.
-    pub fn all(entries: &[Entry], blobs: &[(Entry, Blob)], wanted: impl Fn(&Entry) -> bool) -> Vec<Noted> {
+    /// A [relic](Entry::as_relic) is left out, so that nobody tidies it up. It fails if a note does not decode.
+    pub fn all(
+        entries: &[Entry],
+        blobs: &[(Entry, Blob)],
+        wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Vec<Noted>, Error> {
         let mut firsts: Vec<&Entry> =
             entries.iter().filter(|it| it.part == 0 && it.is_untidy() && wanted(it)).collect();
         firsts.sort_by_key(|first| (first.write.0, first.tag.0));
@@ -55,7 +60,7 @@ impl Noted {
                 is_receipt: first.is_receipt(),
             })
         };
-        firsts.into_iter().map(|first| noted(first).expect("a note was fetched, and is sound")).collect()
+        firsts.into_iter().map(|first| noted(first).ok_or(Error::Corrupt)).collect()
     }
 }
 
@@ -84,20 +89,20 @@ impl Update {
     }
 
     /// The intents on the call's keys, one for each transaction.
-    pub(crate) fn intents(&self) -> Vec<Noted> {
+    pub(crate) fn intents(&self) -> Result<Vec<Noted>, Error> {
         Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent && self.is_named(entry))
     }
 
     /// The decisions that are anchored at the call's keys, and the receipts beside those.
-    pub(crate) fn decisions(&self) -> Vec<Noted> {
+    pub(crate) fn decisions(&self) -> Result<Vec<Noted>, Error> {
         Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Decision && self.is_named(entry))
     }
 
     /// All intents in the bucket, and all receipts and decisions that say "committed".
-    pub(crate) fn crowd(&self) -> (Vec<Noted>, Vec<Noted>) {
+    pub(crate) fn crowd(&self) -> Result<(Vec<Noted>, Vec<Noted>), Error> {
         let intents = Noted::all(&self.entries, &self.blobs, |entry| entry.role == Role::Intent);
         let is_committed = |entry: &Entry| entry.decision() == Some(Decision::Committed);
-        (intents, Noted::all(&self.entries, &self.blobs, is_committed))
+        Ok((intents?, Noted::all(&self.entries, &self.blobs, is_committed)?))
     }
 
     /// For a call on several tags, whose keys are in order. Runs `work` as if the call named only one of them, in turn.
@@ -336,4 +341,21 @@ fn is_intent_on(entry: &Entry, key: Fingerprint) -> bool {
 
 fn is_staged_for(entry: &Entry, key: Fingerprint) -> bool {
     entry.role == Role::Staged && entry.key_fingerprint() == key
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_does_not_decode_is_an_error() {
+        let read = |value: Bytes| {
+            let intent = Entry { write: TransactionId(4).into(), ..Entry::default() }.in_role(Role::Intent);
+            let blobs = [(intent, Blob { key: "seat".into(), value })];
+            Noted::all(&[intent], &blobs, |_| true).map(|all| all.len())
+        };
+        let note = Note { began_ms: 1, patience: Default::default(), keys: vec!["anchor".into()] }.encode();
+        assert_eq!(read(note.clone()), Ok(1));
+        assert_eq!(read(note.slice(..note.len() - 1)), Err(Error::Corrupt));
+    }
 }

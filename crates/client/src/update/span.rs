@@ -43,7 +43,7 @@ pub struct Effects {
 }
 
 /// The keys of a call as they were in its bucket.
-pub struct Excerpt(Update);
+pub struct Excerpt(pub(super) Update);
 
 impl Update {
     /// Where `key` is: here, or in one of the excerpts.

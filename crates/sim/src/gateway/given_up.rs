@@ -370,7 +370,7 @@ fn a_slow_update_that_is_given_up_while_it_thinks_is_not_committed() {
         let server =
             Server::connect(pool.operator(), &pool.addresses(), pool.recipe.client.clone()).await.unwrap();
         let server = server.with_recall(Some(Recall { caller: leaver.clone(), sendings: None }));
-        let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+        let reading = Reading::all();
         let (think, write) = (async |()| leaver.0.set(true), |update: &mut Update, ()| update.put("k", "1"));
         let outcome = server.update_slowly(vec!["k".into()], reading, ms(0), |_| (), think, write).await;
         assert_eq!(outcome, Err(Error::Unavailable));

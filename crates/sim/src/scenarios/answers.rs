@@ -183,7 +183,7 @@ async fn add_slowly_to(
     nap: Duration,
     waited: Duration,
 ) -> Result<Option<()>, Error> {
-    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let reading = Reading::all();
     let think = async |count: i64| {
         server.node().context.host.sleep(nap).await;
         count + 10
@@ -292,7 +292,7 @@ fn slow_updates_that_crowd_one_key_do_not_abort_each_other() {
             Ok::<_, String>(())
         };
         futures::future::try_join_all((0..8).map(keep_adding)).await?;
-        require(done.get() >= 14, &format!("{} slow updates took effect, and 28 would fit", done.get()))
+        require(done.get() >= 22, &format!("{} slow updates took effect, and 28 would fit", done.get()))
     });
 }
 
@@ -442,7 +442,7 @@ async fn set_half_of(count: usize, pool: &Pool, server: &Server) -> Result<(), E
     server.update(keys.clone(), move |update| keys.iter().for_each(|key| update.put(key, "1"))).await
 }
 
-/// An open bug. The servers share one core, and rivals make more calls together than in a row.
+/// The servers share one core, and rivals make more calls together than in a row.
 #[test]
 fn some_large_transactions_that_come_together_are_served() {
     let run = with_large_transactions(async move |pool, nodes, servers| {
@@ -471,12 +471,7 @@ fn some_large_transactions_that_come_together_are_served() {
         let ((), refused) = futures::join!(toil, race);
         require(refused <= 9, &format!("{refused} large transactions were refused"))
     });
-    // One pool misses that limit by one: see TESTING.md.
-    with_known_issue(
-        KnownIssue { complaints: &["10 large transactions were refused"], percent_max: 25 },
-        4,
-        &run,
-    );
+    on_seeds(4, &run);
 }
 
 /// An open bug. Each rival is alive, and another is there as soon as it has gone. With 100 ms it is rare.

@@ -402,25 +402,30 @@ fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
     });
 }
 
-/// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few. The mean call takes a
-/// third of the timeout, most of it in its server's line, so about one seed in a hundred has a refusal: docs/known-issues.md.
+/// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few.
 #[test]
 fn a_snapshot_is_not_starved_by_transfers() {
-    let run = long_line(|calls| {
-        let refused = || calls.iter().filter(|call| call.is_refused);
-        require(
-            refused().count() * 100 <= calls.len(),
-            &format!("{} calls were refused", refused().count()),
-        )?;
+    let run = long_line(3, 8, |calls| {
+        require(calls.iter().all(|call| !call.is_refused), "a call was refused")?;
         let [snapshots, transfers] = [true, false].map(|only_reads| {
             let calls = Vec::from_iter(calls.iter().filter(|call| call.only_reads == only_reads));
             calls[calls.len() * 99 / 100].wait
         });
         let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
-        require(snapshots < transfers * 5 / 4, &tally)?;
-        require(refused().all(|call| !call.only_reads), "a snapshot was refused")
+        require(snapshots < transfers * 5 / 4, &tally)
     });
-    with_known_issue(KnownIssue { complaints: &["a snapshot was refused"], percent_max: 5 }, 40, &run);
+    on_seeds(40, &run);
+}
+
+/// Without claims the last winner mostly wins again, and the slowest call takes twenty times as long as the median.
+#[test]
+fn transfers_of_many_servers_are_served_in_turn() {
+    let run = long_line(12, 1, |calls| {
+        require(calls.iter().all(|call| !call.is_refused), "a call was refused")?;
+        let (median, longest) = (calls[calls.len() / 2].wait, calls[calls.len() - 1].wait);
+        require(longest < median * 3, &format!("the median is {median:?}, and one took {longest:?}"))
+    });
+    on_seeds(8, &run);
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -432,10 +437,12 @@ struct CallInLine {
 
 /// `judge` gets all calls, the quickest first.
 fn long_line(
+    servers: usize,
+    callers_each: usize,
     judge: impl Fn(&[CallInLine]) -> Result<(), String> + Copy + 'static,
 ) -> impl Fn(u64, bool) -> Verdict {
     const ACCOUNTS: [&str; 4] = ["ann", "bob", "cy", "di"];
-    with_servers(3, ms(2), async move |pool, nodes| {
+    with_servers(servers, ms(2), async move |pool, nodes| {
         let (world, end) = (&pool.world, pool.world.now() + ms(20_000));
         let caller = async |server: Server| {
             let mut waits = Vec::new();
@@ -457,7 +464,7 @@ fn long_line(
             }
             Ok::<_, String>(waits)
         };
-        let callers = nodes.iter().flat_map(|node| (0..8).map(|_| caller(server_of(node))));
+        let callers = nodes.iter().flat_map(|node| (0..callers_each).map(|_| caller(server_of(node))));
         let mut waits = try_join_all(callers).await?.concat();
         waits.sort();
         judge(&waits)

@@ -45,18 +45,34 @@ fn steady_buyers_are_served_again_after_a_spike() {
 
 #[test]
 fn an_overloaded_key_keeps_its_rate_and_refuses_the_rest_at_once() {
-    play_on_seeds(2, adjust, async |pool, caller| {
+    overload(5, 1, adjust);
+}
+
+/// These are folded, and write so much that the pool must be larger.
+#[test]
+fn so_does_one_that_has_too_many_transactions_to_fold() {
+    overload(10, 20, |recipe| {
+        adjust(recipe);
+        (recipe.geometry.segment_bytes, recipe.region_bytes) = (32 << 10, 8 << 20);
+    });
+}
+
+/// Offers so many `times` the rate of buyers who come so many `at_once`.
+fn overload(times: u32, at_once: u32, adjust: fn(&mut Recipe)) {
+    play_on_seeds(2, adjust, async move |pool, caller| {
         pool.auditor.is_hasty.set(true);
         pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
         let began = pool.world.now();
-        join_all((0..20).map(|buyer| buy(pool, &caller, buyer))).await;
+        for first in (0..20).step_by(at_once as usize) {
+            join_all((first..first + at_once).map(|buyer| buy(pool, &caller, buyer))).await;
+        }
         let each = (pool.world.now() - began) / 20;
         let capacity = (ms(8000).as_nanos() / each.as_nanos()) as u32;
         let offer = async |buyer| {
-            pool.world.sleep(each / 5 * buyer).await;
+            pool.world.sleep(each / times * buyer).await;
             buy(pool, &caller, buyer).await
         };
-        let outcomes = join_all((0..5 * capacity).map(offer)).await;
+        let outcomes = join_all((0..times * capacity).map(offer)).await;
         let later = &outcomes[outcomes.len() / 2..];
         let done = later.iter().filter(|(is_done, _)| *is_done).count() as u32;
         let slowest = later.iter().map(|&(_, took)| took).max().unwrap_or_default();

@@ -95,7 +95,7 @@ async fn hold_cart(pool: &Pool, server: &Server) {
 }
 
 async fn hold_cart_for(pool: &Pool, server: &Server, time: Duration) {
-    let reading = Reading { values: true, may_write: true, may_keep: Box::new(|_| true) };
+    let reading = Reading::all();
     let think = async |()| pool.world.sleep(time).await;
     _ = server
         .update_slowly(vec!["{7}cart".into()], reading, Duration::ZERO, |_| (), think, |_, ()| ())

@@ -48,7 +48,7 @@ fn a_snapshot_that_cannot_delete_an_expired_key_is_not_told_that_the_pool_is_ful
         pool.world.sleep(ms(1000)).await;
         for other in ["{cart}stays", "seat"] {
             let keys = vec!["{cart}lapses".into(), other.into()];
-            let reading = || Reading { values: true, may_write: false, may_keep: Box::new(|_| true) };
+            let reading = || Reading { may_write: false, ..Reading::all() };
             let outcome = caller.server.update_reading(keys, reading, |it| it.get("{cart}lapses")).await;
             require(outcome == Err(Error::Unavailable), &format!("with {other}, it ends as {outcome:?}"))?;
         }
