@@ -64,7 +64,7 @@ const SNAPSHOT_SHARE: u32 = 16;
 /// After this share of its time, any change stops waiting for gaps even in the middle of a look.
 const GAPS_SHARE: u32 = 4;
 
-const TOO_MANY_KEYS: Error = Error::Invalid("an update names from 1 to 4096 keys; split it into several");
+const TOO_MANY_KEYS: Error = Error::Invalid("an update names from 1 to 16384 keys; split it into several");
 const TOO_MANY_BYTES: Error = Error::Invalid(
     "an update across tags reads at most 16 MiB and writes at most 16 MiB; split it into several",
 );

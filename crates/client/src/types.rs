@@ -13,7 +13,7 @@ pub const KEY_BYTES_MAX: usize = 1024;
 /// The length of the longest value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// One update can name this many keys.
-pub const UPDATE_KEYS_MAX: usize = 4096;
+pub const UPDATE_KEYS_MAX: usize = 16 << 10;
 /// An update across tags can read values of this length in all, and write as much.
 pub const UPDATE_BYTES_MAX: usize = 16 << 20;
 /// This many keys of a `{tag}` share one bucket, and change together in one write. With more, the tag **overflows**: from

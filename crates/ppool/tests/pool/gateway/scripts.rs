@@ -108,7 +108,7 @@ fn a_script_finds_many_keys_in_one_run_and_an_endless_search_is_refused() {
     assert_eq!(scene.eval(count, &[]), Reply::Integer(600));
     let endless =
         format!("{SLOWLY} for n = 1, 1e9 do redis.call('EXISTS', '{{row' .. n % 32 .. '}}' .. n) end");
-    scene.assert_fails(&endless, &[], "4096 keys");
+    scene.assert_fails(&endless, &[], "16384 keys");
 }
 
 #[test]

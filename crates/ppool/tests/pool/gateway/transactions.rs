@@ -64,7 +64,7 @@ fn a_watch_on_one_tag_guards_a_write_to_another() {
 fn what_is_too_large_is_refused_and_changes_nothing() {
     let pool = start_patient(&["--box-size", "256M"]);
     let mut wire = connect(&pool);
-    wire.expect(&format!("MSET{} => -ERR an update names from 1 to 4096 keys...", names(4097, " v")));
+    wire.expect(&format!("MSET{} => -ERR an update names from 1 to 16384 keys...", names(16385, " v")));
     wire.expect("DBSIZE => :0");
     for number in 0..17 {
         wire.expect(&format!("SETRANGE key{number} 999999 v => :1000000"));
