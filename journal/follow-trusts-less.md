@@ -15,7 +15,7 @@ A replica hides a key whose time has passed, though a renewal is on its way, and
 
 At first the time of that question counted towards the second within which a follower has `caught up`. With a primary that was 1.5 s away, it never did.
 
-A node of a cluster is refused, and so is a replica that takes writes.
+A node of a cluster is refused, and so is a replica that takes writes. So is a primary whose clock is behind the pool's: its deadlines come as dates, and its holds would be gone on arrival.
 
 ## The stop
 

@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use replica::ClockConfig;
 
 use super::args::FollowArgs;
 use super::feed::{Event, Feed};
 use super::mirror::Mirror;
 use super::primary::Primary;
-use super::source::{Bookmark, Dump, Position, Source};
+use super::source::{Bookmark, Dump, Position, Source, State};
 use super::standings::Standing;
 use super::steps::STEP_KEYS;
 use super::units::Unit;
@@ -231,13 +232,24 @@ impl<'a> Follower<'a> {
 
     /// Sets a goal if there is none, and returns it once the pool has reached it.
     pub fn reach_goal(&mut self) -> Result<Option<Goal>> {
-        let history = &self.applied.position.history;
-        if self.goal.is_none() && !history.is_empty() {
-            let position = self.primary.position()?.filter(|it| it.history == *history);
-            self.goal = position.map(|position| Goal { position, set_at: Instant::now() });
+        if self.goal.is_none() && !self.applied.position.history.is_empty() {
+            self.goal = self.ask_for_goal()?;
         }
         let sound_offset = self.sound_offset();
         Ok(self.goal.take_if(|goal| goal.position.offset <= sound_offset))
+    }
+
+    /// `None` while the primary is out of reach, or has another history than the pool.
+    fn ask_for_goal(&mut self) -> Result<Option<Goal>> {
+        let asked_at_ms = self.mirror.unix_ms()?;
+        let Some(State { position, unix_ms, .. }) = self.primary.state()? else { return Ok(None) };
+        let behind = Duration::from_millis(unix_ms.map_or(0, |ms| asked_at_ms.saturating_sub(ms)));
+        ensure!(
+            behind <= ClockConfig::default().tolerance,
+            "its clock is {behind:.1?} behind the pool's, so keys would expire here too early; set the clocks right"
+        );
+        Ok((position.history == self.applied.position.history)
+            .then(|| Goal { position, set_at: Instant::now() }))
     }
 
     fn report(&mut self) {

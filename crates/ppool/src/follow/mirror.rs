@@ -74,6 +74,11 @@ impl<'a> Mirror<'a> {
         self.crew.run(async move |server| mark.claim(&server, replaces).await)
     }
 
+    /// The pool's time, by the earliest clock that may be right.
+    pub fn unix_ms(&self) -> Result<u64> {
+        self.crew.run(async |server| Ok(server.pool_time().earliest_ms()))
+    }
+
     /// Then the pool may come into use, and takes only writes that look at the mark.
     pub fn has_moved(&self) -> bool {
         self.mark.stage != Stage::Copying

@@ -28,9 +28,9 @@ impl Primary {
         Primary { source, connections: HashMap::new(), failure: None }
     }
 
-    /// The end of its writes. `None` while it is out of reach.
-    pub fn position(&mut self) -> Result<Option<Position>> {
-        self.attempt(|it| Ok(it.find()?.1.position))
+    /// `None` while it is out of reach.
+    pub fn state(&mut self) -> Result<Option<State>> {
+        self.attempt(|it| Ok(it.find()?.1))
     }
 
     /// What these keys held at one position. `None` while it is out of reach.

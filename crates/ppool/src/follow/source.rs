@@ -49,6 +49,7 @@ pub struct State {
     pub slowest_replica: Option<u64>,
     /// It waits for its replicas, and will then exit.
     pub is_shutting_down: bool,
+    pub unix_ms: Option<u64>,
 }
 
 /// What a key held.
@@ -207,5 +208,6 @@ fn state_in(info: Reply) -> io::Result<State> {
         primary: field("master_host").zip(field("master_port")).map(address),
         slowest_replica: fields().filter_map(offset_of_replica).min(),
         is_shutting_down: field("shutdown_in_milliseconds").is_some(),
+        unix_ms: field("server_time_usec").map(number).transpose()?.map(|micros| micros / 1000),
     })
 }

@@ -4,6 +4,7 @@ use rustix::process::Signal;
 
 use super::follower::any_pair;
 use super::*;
+use crate::clocks::{HOUR_S, set_wrong_clock, with_wrong_clock};
 
 #[test]
 fn a_node_of_a_cluster_and_a_replica_with_writes_of_its_own_are_refused() {
@@ -19,6 +20,21 @@ fn a_node_of_a_cluster_and_a_replica_with_writes_of_its_own_are_refused() {
     let replica = pair.start_replica();
     assert!(Redis::connect(&replica).call(&["CONFIG", "SET", "replica-read-only", "no"]).is_ok());
     refuses(&mut pair.pool.command(&["follow", &replica]), "writes of its own");
+}
+
+#[test]
+fn a_source_whose_clock_is_behind_is_refused() {
+    let Some(mut pair) = any_pair() else { return };
+    pair.pool.kill("peer");
+    set_wrong_clock(&pair.pool, 0);
+    let mut command = with_wrong_clock(&pair.pool, pair.server_command(&pair.address));
+    pair.pool.spawn_server("peer", &mut command, &pair.address);
+    let mut follower = pair.follow(&[]);
+    set_wrong_clock(&pair.pool, -HOUR_S);
+    pair.tell("SET hold ann EX 600");
+    follower.signal(Signal::TERM);
+    follower.ends_with(2, "behind the pool's");
+    refuses(&mut pair.follow_command(&[]), "behind the pool's");
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Pair {
         address
     }
 
-    fn start_server(&mut self, name: &str, address: &str, flags: &[&str]) {
+    fn server_command(&self, address: &str) -> Command {
         let (mut command, (host, port)) = (Command::new(&self.program), address.rsplit_once(':').unwrap());
         command.args(["--bind", host, "--port", port, "--save", "", "--dir", &self.pool.path("")]);
         command.args([
@@ -63,7 +63,11 @@ impl Pair {
             "--repl-timeout",
             "600",
         ]);
-        self.pool.spawn_server(name, command.args(flags), address);
+        command
+    }
+
+    fn start_server(&mut self, name: &str, address: &str, flags: &[&str]) {
+        self.pool.spawn_server(name, self.server_command(address).args(flags), address);
         eventually("it has loaded its keys", || {
             !Redis::connect(address).call(&["DBSIZE"]).is_error("LOADING")
         });
