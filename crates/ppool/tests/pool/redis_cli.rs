@@ -58,7 +58,7 @@ fn a_snapshot_that_redis_wrote_without_a_checksum_is_imported() {
 
 #[test]
 fn each_key_of_a_snapshot_that_valkey_wrote_is_imported_or_named() {
-    let Some((pool, address)) = crate::gateway::differential::start() else { return };
+    let Some((mut pool, address)) = crate::gateway::differential::start() else { return };
     let (mut theirs, wide) = (Wire::connect(&address), "w".repeat(100));
     theirs.expect(&format!(
         "SET seat ann => +OK \n HSET cart seat 7 => :1 \n HSET wide f {wide} => :1 \n RPUSH queue a => :1
@@ -78,7 +78,7 @@ fn each_key_of_a_snapshot_that_valkey_wrote_is_imported_or_named() {
     }
     let reads = "GET seat,HGETALL cart,HGET wide f,LRANGE queue 0 -1,SMEMBERS fans,ZSCORE ranks a,XRANGE log - +,\
                  XPENDING long_log g,XLEN long_log,LINDEX long_queue 11,HGET long_cart 12";
-    let mut ours = Wire::connect(&pool.node("gateway0").addr);
+    let mut ours = Wire::connect(&crate::gateway::spawn_gateway(&mut pool, &[]));
     for read in reads.split(',') {
         let expected = theirs.call(read);
         testkit::eventually(read, || ours.call(read) == expected);
