@@ -33,6 +33,14 @@ async function drain(name, connection) {
   same((await queue.getJob(sum.id)).returnvalue, 42);
 }
 
+// One script deletes all the jobs, and names about six keys for each.
+async function obliterate(connection) {
+  const queue = new Queue("doomed", { connection }).on("error", fail);
+  await queue.addBulk(Array.from({ length: 1000 }, () => ({ name: "ticket", data: {} })));
+  await queue.obliterate();
+  same([await queue.count(), await queue.getJob("1")], [0, undefined]);
+}
+
 async function main(port) {
   const connection = { host: "127.0.0.1", port };
   await drain("plain", connection);
@@ -40,6 +48,7 @@ async function main(port) {
   const Redis = require("ioredis");
   await new Redis(port).mset(Array.from({ length: 250 }, (_, index) => [`{tagged}${index}`, ""]).flat());
   await drain("{tagged}", connection);
+  await obliterate(connection);
   console.log("done");
   process.exit(0);
 }
