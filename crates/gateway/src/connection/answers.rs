@@ -42,7 +42,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 if self.must_close_at(&reply, may_be_sent_again, &turn) {
                     (has_ended, self.session.quitting) = (true, true);
                     continue;
-                } else if may_be_sent_again && reply.is_unavailable() && self.says_loading(&turn) {
+                } else if may_be_sent_again && self.says_loading(&reply, &turn) {
                     // It sends all again, so nothing behind this may run.
                     (has_ended, self.session.quitting, reply) = (true, true, reply.as_loading());
                 } else if is_alone && access == Access::Read {
@@ -73,7 +73,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         is_blocked_at_stop || (may_be_muted && is_failure)
     }
 
-    fn says_loading(&self, turn: &Turn) -> bool {
+    fn says_loading(&self, error: &Reply, turn: &Turn) -> bool {
+        // To have too many calls in flight is no outage, even just after one.
+        if !error.is_unavailable() || *error == client::Error::Busy.into() {
+            return false;
+        }
         let worker = &self.session.store.worker;
         let is_in_outage = worker.keys_out_at.get().is_some_and(|at| at + 2 * worker.tick >= turn.began_at);
         is_in_outage && self.intake.habits.needs_loading_in_outage()
