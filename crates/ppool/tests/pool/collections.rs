@@ -203,6 +203,8 @@ fn a_tag_that_is_full_lets_its_collections_shrink() {
     let client = connect(&pool);
     join(&client, "{gala}room", 0..2000);
     settle(&pool);
+    // Only the keys that it has before it overflows can fill its bucket.
+    (0..64).for_each(|number| block_on(client.put(format!("{{gala}}{number}"), "")).unwrap());
     let (mut number, mut bytes) = (0, 1 << 20);
     while bytes > 0 {
         match block_on(client.put(format!("{{gala}}{number}"), vec![0; bytes])) {
@@ -210,7 +212,7 @@ fn a_tag_that_is_full_lets_its_collections_shrink() {
             stored => number += stored.map(|()| 1).unwrap(),
         }
     }
-    assert!(number > 8);
+    assert!((16..64).contains(&number), "{number} values were stored");
     for number in (0..2000).step_by(2) {
         assert_eq!(
             block_on(client.sorted_set("{gala}room", move |set| set.remove(&[member(number).0]))),
