@@ -31,3 +31,4 @@ The last row is a known issue that has become more common. It is not traced; a b
 **A cut between the swap and the drafts.** The drafts travelled beside the swap. If neither the post nor its stub was on the primary, a cut could let the swap through alone, and the poster waited for the combiner to return. Six of eight runs of the script met that.
 A draft that is not on the primary is now waited for. That would cost a third of the counters a round trip in each batch, so the meeting place is now the bucket's usual primary. Only a bucket whose view has moved on still pays.
 That left three of eight. A server that comes back from a cut claims the bucket with all that time as its wait, and the combiner slept for 0.3 s until its turn, though the claim ended after 10 ms. A combiner now keeps looking.
+One of twelve is left. The combiner stood back for 0.1 s and was then cut off, and a poster took its post back only after two periods of 0.4 s. To look more often would halve that, and has not been tried.
