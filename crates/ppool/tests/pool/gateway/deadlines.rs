@@ -30,6 +30,8 @@ fn writes_behind_a_stalled_command_are_not_started_when_the_pool_comes_back() {
     const LATE: usize = 2000;
     let pool = Pool::start(&[]);
     let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    // Otherwise the limit on a slow pipeline may refuse them first, and would hide that they are not overdue.
+    wire.ask_for_patience();
     wire.expect("SET k new => +OK");
     BOXES.iter().for_each(|name| pool.freeze(name));
     // There are more than the gateway reads at once, so some of them wait in the socket.
