@@ -100,7 +100,17 @@ With other luck it then failed on 1 of 12, so it is a known issue. The first thr
 **Left open.**
 
 - 35 servers at 7 ms have refusals on 9 seeds of 12, up to 43 of 535 calls, where a string has none. 28 servers have them on 6 seeds, and 20 servers one each on 4. In the one run that was cut short to see,
-  all came within 600 round trips of the filling. The guess is that the root is still large then, and its job's install stands in the same slow line. To let an install go first was not tried.
+  all came within 600 round trips of the filling. The guess is that the root is still large then, and its job's install stands in the same slow line. That guess was right, but to let the install go first has a price, and was not kept. Each row has 12 seeds of 1,000 round trips.
+
+  | an install | refused, of about 2,580 | the script of the starved write fails | `busy_servers_do_not_keep…` |
+  |---|---|---|---|
+  | stands in line (as it is) | 105 | 0 of 40 | passes |
+  | counts as having waited for half a timeout | 0 | 23 of 40 | not run |
+  | does so after 32 round trips | 1 | 1 of 40 | not run |
+  | does so after 64 | 4 | 0 of 40 | fails, with a p99 of 570 round trips for a limit of 500 |
+  | does so after 128 | not run | not run | passes |
+
+  An install takes away the nodes that those in line have fetched. To have it go first only while the root is large has not been tried.
 - Transactions that race for one collection are still refused now and then: 4 of 192 calls, among 8 servers of 2 callers of which half were transactions. The same crowd on a string had 2 of 242.
 - One server with 3,000 callers at 2 ms ended 16,243 calls and refused 3,526. That is 5 calls for each round trip, where three servers of 256 callers reach 10. The guess is that all who wait for a job run again after each, mostly in vain.
 - One step adds at most 1 MiB to a collection, for that must fit in its root. Sidekiq's `push_bulk` sends 1,000 jobs at once by default, from memory, and so passes that with jobs above 1 KB. The refusal loses nothing.

@@ -93,6 +93,15 @@ Transfers and snapshots on four accounts, with round trips of about 3 ms, for 20
 
 The price is the median: everybody now waits for their turn. The line's rule of giving way is gone. Pauses still grow, for that gained little, and slow rivals were not measured with it.
 
+**With real processes the gain is not shown.** These are single runs of `ppool-torture bank --seed 1 --pause-us 10000`, on a busy machine. The older binary had folds and no claims, and lacked other changes too.
+
+| the calm spell's slowest call | folds | folds and claims |
+|---|---|---|
+| on two cores | 529 ms | 655 ms |
+| on one core | 1,963 ms; 2,746 ms, with 7 refused | 1,787 ms; 2,008 ms, with 10 refused |
+
+On one core the pool makes about 140 calls a second for 32 callers, and a gateway's 2 s are too few either way.
+
 **Large transactions make no claims.** Twelve of about 100 keys came together on six servers that share a core. Each row has how many were refused, on four seeds.
 
 | | refused |
