@@ -26,6 +26,8 @@ const CLIENTS: u64 = 12;
 const DEPTH: usize = 8;
 const PAUSE: Duration = Duration::from_millis(5);
 const REPLY_TIME_MAX: Duration = Duration::from_secs(20);
+const REPLIES_BETWEEN_FAULTS: u64 = 1000;
+const KILLINGS_MAX: u32 = 100;
 /// Both moves are transactions across tags.
 const ADMIT: &str = "local first = redis.call('ZPOPMIN', KEYS[1])[1] \
                      if first then redis.call('HINCRBY', KEYS[2], first, 1) end return first";
@@ -58,6 +60,13 @@ struct Ledger {
 struct Progress {
     replies: AtomicU64,
     is_over: AtomicBool,
+}
+
+impl Progress {
+    fn await_replies(&self) -> Result<()> {
+        let enough = self.replies.load(Relaxed) + REPLIES_BETWEEN_FAULTS;
+        until("commands on collections are done", || Ok((self.replies.load(Relaxed) >= enough).then_some(())))
+    }
 }
 
 /// A command, and the element that it adds.
@@ -140,16 +149,16 @@ pub fn collections(run: &mut Run, settings: &Settings) -> Result<()> {
     });
     let rounds = settings.rounds.unwrap_or(24);
     let struck = (0..rounds).try_for_each(|round| strike(run, round, &progress));
-    // These die with jobs and chores of all kinds under way.
-    run.pool.kill(&run.pool.names("gateway"))?;
+    let left = struck.and_then(|()| leave_dead_nodes(run, &progress));
     progress.is_over.store(true, Relaxed);
     let ledger = clients.join().expect("a panic aborts");
-    struck?;
+    let left = left?;
     run.window("collections", began_ns, Rule::Steady)?;
 
-    let (killed, left) = (Instant::now(), dead_nodes(run)?);
+    let began = Instant::now();
+    run.pool.names("mender").iter().try_for_each(|name| run.pool.revive(name))?;
     let swept =
-        until("the dead nodes have been freed", || Ok((dead_nodes(run)? == 0).then(|| killed.elapsed())))?;
+        until("the dead nodes have been freed", || Ok((dead_nodes(run)? == 0).then(|| began.elapsed())))?;
     run.pool.heal()?;
     until("a gateway listens", || Ok(std::net::TcpStream::connect(&gateways[0]).ok()))?;
     let mut redis = Redis::connect(&gateways[0]);
@@ -170,13 +179,7 @@ pub fn collections(run: &mut Run, settings: &Settings) -> Result<()> {
 }
 
 fn strike(run: &mut Run, round: u32, progress: &Progress) -> Result<()> {
-    let await_replies = |count| {
-        let enough = progress.replies.load(Relaxed) + count;
-        until("commands on collections are done", || {
-            Ok((progress.replies.load(Relaxed) >= enough).then_some(()))
-        })
-    };
-    await_replies(1000)?;
+    progress.await_replies()?;
     let role = ["gateway", "box", "gateway", "gateway", "box", "mender"][round as usize % 6];
     let name = run.pool.names(role).choose(&mut run.random).context("the pool lacks a role")?.clone();
     if round % 6 == 2 {
@@ -189,13 +192,31 @@ fn strike(run: &mut Run, round: u32, progress: &Progress) -> Result<()> {
     sleep(Duration::from_millis(run.random.random_range(50..1000)));
     run.pool.heal()?;
     run.pool.wait_until_healthy()?;
-    await_replies(1000)
+    progress.await_replies()
+}
+
+/// Kills the mender, and then all gateways amid their jobs, until they leave nodes that no collection uses. Returns how many.
+fn leave_dead_nodes(run: &mut Run, progress: &Progress) -> Result<u64> {
+    run.pool.kill(&run.pool.names("mender"))?;
+    let gateways = run.pool.names("gateway");
+    for _ in 0..KILLINGS_MAX {
+        run.say("all gateways are killed");
+        run.pool.kill(&gateways)?;
+        if let left @ 1.. = dead_nodes(run)? {
+            return Ok(left);
+        }
+        gateways.iter().try_for_each(|name| run.pool.revive(name))?;
+        progress.await_replies()?;
+    }
+    bail!("no gateway has died amid a job")
 }
 
 fn dead_nodes(run: &Run) -> Result<u64> {
-    let report = run.pool.check()?;
-    let count = |name: &str| report[name].as_u64().context("`ppool check` does not count nodes");
-    Ok(count("nodes")?.saturating_sub(count("live_nodes")?))
+    until("`ppool check` has read every collection", || {
+        let report = run.pool.check()?;
+        let counts = report["nodes"].as_u64().zip(report["live_nodes"].as_u64());
+        Ok(counts.map(|(nodes, live)| nodes.saturating_sub(live)))
+    })
 }
 
 fn judge(redis: &mut Redis, ledger: &Ledger, rounds: u32) -> Result<Verdict> {
