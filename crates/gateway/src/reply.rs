@@ -46,7 +46,7 @@ pub enum Reply {
     Sections(Vec<Reply>),
     Listing(Box<Listing>),
     /// A double, or a script's big number or verbatim string, with its marker in RESP3. In RESP2 it is a bulk string.
-    /// Also its status or error, if that is not UTF-8.
+    /// Also its boolean, which is an integer there, and its status or error, if that is not UTF-8.
     Marked(u8, Bytes),
     /// What a subscriber is sent. In RESP2 it is an array.
     Push(Vec<Reply>),
@@ -215,6 +215,7 @@ impl Reply {
             // It begins with its format and a colon.
             Reply::Marked(b'=', text) => put_bulk(out, &text[4..]),
             Reply::Marked(marker, text) if resp3 || b"+-".contains(marker) => put_line(out, &[*marker], text),
+            Reply::Marked(b'#', truth) => put_number(out, b":", i64::from(truth == "t")),
             Reply::Marked(_, text) => put_bulk(out, text),
             Reply::Several(replies) => replies.iter().for_each(|reply| reply.encode(protocol, out)),
             Reply::Push(items) => {

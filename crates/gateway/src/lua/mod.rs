@@ -16,6 +16,7 @@ mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,7 +29,7 @@ pub use self::flags::Flagged;
 pub use self::numbers::double;
 use self::patterns::Search;
 use self::watch::{SMALL_RUN_BYTES, Watch, processor_time, stop};
-use crate::reply::Reply;
+use crate::reply::{Protocol, Reply};
 use crate::script_cache::{Digest, Script};
 
 /// A script that calls `string.gsub` from within `string.gsub`, as deep as Lua allows, takes about 2 MiB.
@@ -97,6 +98,8 @@ pub struct Interpreter {
     /// What the last collection of garbage left.
     live_bytes: Cell<usize>,
     watch: Watch,
+    /// In which the present script sees replies. `redis.setresp` changes it.
+    protocol: Rc<Cell<Protocol>>,
 }
 
 impl Interpreter {
@@ -121,13 +124,20 @@ impl Interpreter {
         host.set("prefix_at", lua.create_function(frames::prefix_at)?)?;
         host.set("place_of_error", lua.create_function(frames::place_of_error)?)?;
         host.set("is_in_lua", lua.create_function(|_, it: Function| Ok(it.info().what == "Lua"))?)?;
+        let protocol = Rc::<Cell<Protocol>>::default();
+        let chosen = protocol.clone();
+        let use_resp3 = move |_: &Lua, is_wanted: bool| {
+            chosen.set(if is_wanted { Protocol::Resp3 } else { Protocol::Resp2 });
+            Ok(())
+        };
+        host.set("use_resp3", lua.create_function(use_resp3)?)?;
         packing::install(&lua, &host, limits.memory_bytes.min(limits.library_steps as usize))?;
         let libraries = libraries::load(&lua, &host, limits.decoded_bytes)?;
         let (globals, runner, forget) =
             lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call((host, libraries))?;
 
         let (compiled, live_bytes, watch) = Default::default();
-        Ok(Interpreter { lua, limits, globals, runner, forget, compiled, live_bytes, watch })
+        Ok(Interpreter { lua, limits, globals, runner, forget, compiled, live_bytes, watch, protocol })
     }
 
     /// The error, if `script` does not compile. That is [`Reply::Deferred`] if the limits do not let it tell.
@@ -209,6 +219,7 @@ impl Interpreter {
             Ok(function) => function,
             Err(error) => return Ok(Ending::Invalid(error)),
         };
+        self.protocol.set(Protocol::Resp2);
         let room_bytes = self.limits.memory_bytes;
         let keys = values::list(&self.lua, run.keys)?;
         let arguments = values::list(&self.lua, run.arguments)?;
@@ -220,12 +231,14 @@ impl Interpreter {
                             Ok(words) => call(words).ok_or_else(stop)?,
                             Err(error) => error,
                         };
-                    values::from_reply(lua, &reply)
+                    values::from_reply(lua, &reply, self.protocol.get())
                 })?;
                 self.runner.call((function, call, keys, arguments))
             })?;
         if succeeded {
-            return values::to_reply(&result, room_bytes, &self.watch).map(Ending::Returned).ok_or_else(stop);
+            return values::to_reply(&result, self.protocol.get(), room_bytes, &self.watch)
+                .map(Ending::Returned)
+                .ok_or_else(stop);
         }
         let digest = run.script.digest;
         let suffix = match place {

@@ -347,7 +347,9 @@ end
 
 function redis.setresp(...)
   if select("#", ...) ~= 1 then error({ err = "ERR redis.setresp() requires one argument." }) end
-  if tonumber((...)) ~= 2 then refuse("scripts see replies only as in RESP2") end
+  local version = tonumber((...)) or 0
+  if not (2 <= version and version < 4) then error({ err = "ERR RESP version must be 2 or 3." }) end
+  host.use_resp3(version >= 3)
 end
 
 local globals = pick(_G, "_VERSION assert ipairs rawequal select tonumber tostring type")

@@ -1,14 +1,14 @@
-//! Between Lua's values and Redis's, by Redis's rules for RESP2.
+//! Between Lua's values and Redis's, by Redis's rules.
 //!
 //! A small Lua value can stand for a huge one, by naming one table or string many times. So whatever leaves Lua
 //! is counted against some room, and `None` means that it did not fit.
 
 use bytes::Bytes;
-use mlua::{Lua, Table, Value};
+use mlua::{IntoLua, Lua, Table, Value};
 
 use super::numbers;
 use super::watch::Watch;
-use crate::reply::Reply;
+use crate::reply::{Protocol, Reply};
 use crate::words::up_to_zero;
 
 /// Encoding and dropping a reply are recursive.
@@ -49,11 +49,18 @@ pub fn command(
     Some(if words.is_empty() { Err(NO_COMMAND) } else { Ok(words) })
 }
 
-pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
-    let field = |name: &str, text: &str| lua.create_table_from([(name, text)]).map(Value::Table);
+pub fn from_reply(lua: &Lua, reply: &Reply, protocol: Protocol) -> mlua::Result<Value> {
+    let is_resp3 = protocol == Protocol::Resp3;
+    let convert = |item: &Reply| from_reply(lua, item, protocol);
+    // In RESP3 a nil leaves a hole.
+    let list = |items: &[Reply]| {
+        let table = lua.create_table_with_capacity(items.len(), 0)?;
+        (1..).zip(items).try_for_each(|(place, item)| table.raw_set(place, convert(item)?))?;
+        mlua::Result::Ok(Value::Table(table))
+    };
     match reply {
-        Reply::Status(text) => field("ok", text),
-        Reply::Error(text) if [NO_WORD, NO_COMMAND].contains(reply) => field("err", text),
+        Reply::Status(text) => wrapped(lua, "ok", *text),
+        Reply::Error(text) if [NO_WORD, NO_COMMAND].contains(reply) => wrapped(lua, "err", &**text),
         Reply::Error(text) => {
             let table = lua.create_table_from([("err", &**text)])?;
             // A script that walks or encodes the error sees this field in Redis.
@@ -61,36 +68,59 @@ pub fn from_reply(lua: &Lua, reply: &Reply) -> mlua::Result<Value> {
             Ok(Value::Table(table))
         }
         Reply::Integer(number) => Ok(Value::Number(*number as f64)),
+        Reply::Marked(b',', digits) if is_resp3 => {
+            wrapped(lua, "double", str::from_utf8(digits).ok().and_then(|it| it.parse::<f64>().ok()))
+        }
         Reply::Bulk(bytes) | Reply::Marked(_, bytes) => lua.create_string(bytes).map(Value::String),
-        Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) | Reply::Couples(items) => {
-            from_replies(lua, items)
+        Reply::Map(pairs) => convert(&Reply::Pairs(
+            pairs.iter().flat_map(|(name, it)| [Reply::bulk(*name), it.clone()]).collect(),
+        )),
+        Reply::Pairs(items) | Reply::Sections(items) if is_resp3 => {
+            let map = lua.create_table()?;
+            items
+                .as_chunks()
+                .0
+                .iter()
+                .try_for_each(|[name, item]| map.raw_set(convert(name)?, convert(item)?))?;
+            wrapped(lua, "map", map)
         }
-        Reply::Map(pairs) => from_replies(
-            lua,
-            &Vec::from_iter(pairs.iter().flat_map(|(name, it)| [Reply::bulk(*name), it.clone()])),
-        ),
-        Reply::Sections(items) => {
-            let couples = mlua::Result::<Vec<_>>::from_iter(items.chunks(2).map(|it| from_replies(lua, it)))?;
-            lua.create_sequence_from(couples).map(Value::Table)
+        Reply::Set(members) if is_resp3 => {
+            let set = lua.create_table()?;
+            members.iter().try_for_each(|member| set.raw_set(convert(member)?, true))?;
+            wrapped(lua, "set", set)
         }
+        Reply::Couples(items) if !is_resp3 => list(items),
+        Reply::Couples(items) | Reply::Sections(items) => lua
+            .create_sequence_from(mlua::Result::<Vec<_>>::from_iter(items.chunks(2).map(list))?)
+            .map(Value::Table),
+        Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) => list(items),
         // No command that a script may call answers with any other kind.
+        _ if is_resp3 => Ok(Value::Nil),
         _ => Ok(Value::Boolean(false)),
     }
 }
 
-fn from_replies(lua: &Lua, items: &[Reply]) -> mlua::Result<Value> {
-    let table = lua.create_table_with_capacity(items.len(), 0)?;
-    items.iter().try_for_each(|item| table.raw_push(from_reply(lua, item)?))?;
-    Ok(Value::Table(table))
+/// A table with one field.
+fn wrapped(lua: &Lua, name: &str, contents: impl IntoLua) -> mlua::Result<Value> {
+    lua.create_table_from([(name, contents)]).map(Value::Table)
 }
 
 /// This is part of the script's time, so it also gives up once that is up.
-pub fn to_reply(value: &Value, mut room_bytes: usize, watch: &Watch) -> Option<Reply> {
-    to_reply_at(value, 0, &mut room_bytes, watch)
+pub fn to_reply(value: &Value, protocol: Protocol, mut room_bytes: usize, watch: &Watch) -> Option<Reply> {
+    to_reply_at(value, protocol, 0, &mut room_bytes, watch)
 }
 
-fn to_reply_at(value: &Value, depth: usize, room_bytes: &mut usize, watch: &Watch) -> Option<Reply> {
+fn to_reply_at(
+    value: &Value,
+    protocol: Protocol,
+    depth: usize,
+    room_bytes: &mut usize,
+    watch: &Watch,
+) -> Option<Reply> {
     let reply = match value {
+        Value::Boolean(truth) if protocol == Protocol::Resp3 => {
+            Reply::Marked(b'#', if *truth { "t" } else { "f" }.into())
+        }
         Value::Boolean(true) => Reply::Integer(1),
         Value::Integer(number) => Reply::Integer(*number),
         Value::Number(number) if number.abs() < -(i64::MIN as f64) => Reply::Integer(*number as i64),
@@ -103,7 +133,9 @@ fn to_reply_at(value: &Value, depth: usize, room_bytes: &mut usize, watch: &Watc
             Some(reply) => reply,
             None => {
                 *room_bytes = room_bytes.checked_sub(size_of::<Reply>())?;
-                return collection_in(table, |item| to_reply_at(&item, depth + 1, room_bytes, watch));
+                return collection_in(table, |item| {
+                    to_reply_at(&item, protocol, depth + 1, room_bytes, watch)
+                });
             }
         },
         _ => Reply::Nil,

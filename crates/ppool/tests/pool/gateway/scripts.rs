@@ -191,7 +191,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
         ("redis.pcall('SET', KEYS[1], 1, 'EXAT', 1e12)", "6429"),
         ("pcall(function() return coroutine.wrap(type) end)", "'coroutine'"),
         ("xpcall(function() cjson.encode_sparse_array(true) end, type)", "'encode_sparse_array'"),
-        ("pcall(pcall, redis.setresp, 3)", "RESP2"),
+        ("pcall(pcall, redis.acl_check_cmd, 'GET')", "'acl_check_cmd'"),
         ("pcall(rawget, _G, 'coroutine')", "'coroutine'"),
         ("local function f() return 1 + f() end xpcall(f, type)", "stack overflow"),
         ("local function f() redis.call('PING') return 1 + f() end pcall(f)", "stack overflow"),
