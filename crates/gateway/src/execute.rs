@@ -71,7 +71,7 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
 }
 
 async fn in_own_update(store: &Store, request: &Request) -> Answer {
-    if request.is_script() {
+    if request.may_use_other_keys() {
         return Box::pin(script(store, request, None)).await;
     }
     let (needs, owned) = (needs_of(std::slice::from_ref(request)), request.clone());

@@ -125,7 +125,7 @@ pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
 #[cfg(fuzzing)]
 pub fn run_garbage_commands(commands: impl Iterator<Item = Vec<bytes::Bytes>>) {
     let requests = commands.flat_map(commands::Request::new);
-    let requests = Vec::from_iter(requests.filter(|it| it.runs_on_draft() && !it.is_script()));
+    let requests = Vec::from_iter(requests.filter(|it| it.runs_on_draft() && !it.may_use_other_keys()));
     let keys = store::distinct(requests.iter().flat_map(commands::Request::keys));
     let mut values = vec![None; keys.len()];
     for (now_ms, request) in (1000..).step_by(10).zip(&requests) {

@@ -663,6 +663,7 @@ impl Request {
         );
         is_read
             && self.only_key().is_some()
+            && !self.may_use_other_keys()
             && !matches!(self.command.name, "ttl" | "pttl" | "httl" | "hpttl" | "xpending")
     }
 
@@ -679,6 +680,12 @@ impl Request {
 
     pub fn is_script(&self) -> bool {
         matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
+    }
+
+    /// Whether it may answer [`Reply::Deferred`], for want of a key that it does not name.
+    pub fn may_use_other_keys(&self) -> bool {
+        self.is_script()
+            || (matches!(self.command.name, "sort" | "sort_ro") && sort::has_patterns(&self.words))
     }
 
     /// Whether a transaction or a script runs it on its draft. TIME must tell the instant at which keys were seen.
@@ -732,6 +739,7 @@ fn is_own_limit(reply: &Reply) -> bool {
         expiry::TOO_LATE,
         glob::TOO_LONG,
         pubsub::TOO_LONG,
+        Reply::Deferred,
     ]
     .contains(reply)
         || matches!(reply, Reply::Error(text) if text.starts_with(collections::LIMIT) || text.starts_with("CORRUPT "))
@@ -781,6 +789,7 @@ fn call_from_script(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Ans
     match (request.command.name, &request.words[..]) {
         ("ping", [_]) => Ok(Reply::Status("PONG")),
         ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
+        ("select", [_, database]) if database == "0" => Ok(Reply::OK),
         ("ping", _) => Ok(Reply::wrong_arity("ping")),
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))

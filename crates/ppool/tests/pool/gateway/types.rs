@@ -4,6 +4,7 @@ mod fields;
 mod newer;
 mod places;
 mod sketches;
+mod sorting;
 mod streams;
 
 use std::collections::BTreeSet;
@@ -287,7 +288,7 @@ fn a_command_past_a_limit_changes_nothing_and_fails_its_transaction() {
          SADD s a => +QUEUED
          SADD s {member}x => +QUEUED
          EXEC => -ERR beyond a limit: a set's member...
-         EVAL redis.call('SADD','s','a')redis.pcall('SORT','s','BY','w*') 1 s => -ERR beyond a limit: SORT...
+         EVAL redis.call('SADD','s','a')redis.pcall('SADD','s',ARGV[1]) 1 s {member}x => -ERR beyond a limit: a set's...
          EXISTS s z l => :0
          ZADD z 2 {member} => :1
          RPUSH l {element} => :1
