@@ -222,3 +222,14 @@ fn purchases_of_one_stock_through_several_threads_each_count_once() {
     assert!(tickets.len() == 288 && (1..=288).all(|it| tickets.contains(&Reply::Integer(it))), "{tickets:?}");
     assert_eq!(Wire::connect(&address).call(&format!("EXISTS{}", names(320, ""))), ":288");
 }
+
+/// redis-py's `pipeline()` is a transaction, and people load in batches of this size.
+#[test]
+fn a_transaction_takes_ten_thousand_commands() {
+    let pool = start_patient(&[]);
+    let mut wire = connect(&pool);
+    let adds = (1..=10_000).map(|number| format!("XADD orders {number} seat {number}"));
+    let replies = wire.pipeline(&Vec::from_iter(["MULTI".into()].into_iter().chain(adds).chain(["EXEC".into()])));
+    assert!(replies[10_001].starts_with("*10000 $3 1-0"), "{:.100}", replies[10_001]);
+    wire.expect("XLEN orders => :10000");
+}

@@ -122,7 +122,7 @@ fn a_transaction_that_only_redis_would_have_queued_leaves_its_scripts_known() {
     for (before, commands) in [
         ("PING", &[&first, "BGSAVE"][..]),
         ("PING", &["BGSAVE", &first]),
-        ("PING", &[&["PING"; 4096][..], &[&first]].concat()),
+        ("PING", &[&["PING"; 16_384][..], &[&first]].concat()),
         (&watch_too_many, &[&first]),
     ] {
         wire.pipeline(&["SCRIPT FLUSH", "DEL a", before]);
