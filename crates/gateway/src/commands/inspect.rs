@@ -46,6 +46,8 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
         }
         (b"kill", filters @ [_, ..]) => kill(session, filters),
         (b"tracking", [switch]) if switch.eq_ignore_ascii_case(b"off") => Ok(Reply::OK),
+        // Nothing is evicted, and no read is recorded.
+        (b"no-evict" | b"no-touch", [switch]) => parse_switch(switch).map(|_| Reply::OK).ok_or(Reply::SYNTAX),
         (b"tracking", [_, ..]) => Err(NO_TRACKING),
         // The connection has heeded these two as they arrived.
         (b"setinfo", [_, _]) => Ok(Reply::OK),
@@ -65,7 +67,7 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             &words[1],
             &[
                 "id", "getname", "setname", "setinfo", "patient", "info", "list", "unblock", "kill",
-                "tracking", "reply",
+                "tracking", "reply", "no-evict", "no-touch",
             ],
         )),
     }

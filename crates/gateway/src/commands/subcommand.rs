@@ -23,6 +23,8 @@ const ARITIES: &[(&str, &[(&str, i64)])] = &[
             ("setname", 3),
             ("setinfo", 4),
             ("patient", 3),
+            ("no-evict", 3),
+            ("no-touch", 3),
             ("info", 2),
             ("list", -2),
             ("unblock", -3),

@@ -229,7 +229,8 @@ fn a_transaction_takes_ten_thousand_commands() {
     let pool = start_patient(&[]);
     let mut wire = connect(&pool);
     let adds = (1..=10_000).map(|number| format!("XADD orders {number} seat {number}"));
-    let replies = wire.pipeline(&Vec::from_iter(["MULTI".into()].into_iter().chain(adds).chain(["EXEC".into()])));
+    let replies =
+        wire.pipeline(&Vec::from_iter(["MULTI".into()].into_iter().chain(adds).chain(["EXEC".into()])));
     assert!(replies[10_001].starts_with("*10000 $3 1-0"), "{:.100}", replies[10_001]);
     wire.expect("XLEN orders => :10000");
 }

@@ -152,6 +152,8 @@ fn small_additions_answer_as_documented() {
          SUNIONCARD 2 a b APPROX LIMIT 3 => :3
          SDIFFCARD 2 a b => :2
          SDIFFCARD 2 a b APPROX => -ERR syntax error
+         CLIENT NO-EVICT ON => +OK
+         CLIENT NO-TOUCH maybe => -ERR syntax error
          WAITAOF 1 1 0 => *2 :1 :1
          COMMAND GETKEYS MSETEX 2 a 1 b 2 EX 3 => *2 $1 a $1 b
          SETRANGE long 2047 x => :2048
