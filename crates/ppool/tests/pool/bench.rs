@@ -1,14 +1,20 @@
 //! `ppool bench` against real pools.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::common::{Pool, Process, eventually, is_running, ppool, refuses, scratch, signal, succeeds};
+use crate::common::{
+    Pool, Process, eventually, free_address, has_valkey, is_running, ppool, refuses, scratch, signal,
+    succeeds, valkey_command,
+};
 
 /// Every kind of operation, in a closed loop and then in an open one.
 const WORKLOAD: &str = r#"
@@ -96,7 +102,7 @@ fn pids(pool: &Path) -> Vec<u32> {
 #[test]
 fn runs_on_a_pool_of_its_own_and_removes_it() {
     let bench = Bench::new();
-    for flags in [&[][..], &["--ceiling"]] {
+    for flags in [&[][..], &["--ceiling"], &["--client-threads=2"]] {
         let report = report(&mut bench.on_own_pool(flags));
         for figure in
             ["exchanges_per_op", "cas_per_write", "cpu_us_per_op", "worst_second_p99_us", "longest_stall_ms"]
@@ -180,6 +186,26 @@ fn so_they_do_while_all_boxes_lose_time() {
     let phase = &report(&mut Bench::new().on_own_pool(&["--steal=20"]))["phases"][0];
     assert!(phase["boxes_stolen_percent"].as_f64().unwrap() > 0.0, "{phase}");
     assert!(phase["host_stolen_percent"].is_number(), "{phase}");
+}
+
+#[test]
+fn expiries_are_sent_as_times_to_live() {
+    if !has_valkey() {
+        return;
+    }
+    let (directory, address) = (scratch(), free_address());
+    let mut valkey = valkey_command(directory.path().to_str().unwrap(), &address);
+    let _valkey = Process(valkey.stdout(Stdio::null()).spawn().unwrap());
+    eventually("Valkey listens", || TcpStream::connect(&address).is_ok());
+    let mut monitor = TcpStream::connect(&address).unwrap();
+    monitor.write_all(b"MONITOR\r\n").unwrap();
+    monitor.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    report(&mut Bench::of(&only("put")).command(&["--redis", &address, "--rate=500", "--value-bytes=0"]));
+    let expiring =
+        BufReader::new(monitor).lines().map(Result::unwrap).find(|line| line.contains(r#""" "PX"#));
+    let expiring = expiring.unwrap();
+    let ttl_ms = expiring.split_once(r#""PX" "#).expect(&expiring).1.trim_matches('"');
+    assert!((10..=500).contains(&ttl_ms.parse::<u64>().unwrap()), "{expiring}");
 }
 
 #[test]
