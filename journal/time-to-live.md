@@ -39,3 +39,7 @@ The counts before were of a server's first such calls. One that had just met a d
 
 **Tests.** `a_write_that_is_held_up_on_its_way_counts_its_time_to_live_from_during_its_call`, `a_hold_that_is_held_up_on_its_way_loses_to_one_that_passes_it`, `a_renewal_that_is_held_up_on_its_way_brings_no_key_back`.
 The tests of guards that got theirs by a time to live read the time instead.
+
+**A blind spot in the sale.** About one sale in a thousand then failed with "a seat is held long after its time". A machine woke from a pause of all its clocks, and took a hold in a doubt of a few milliseconds, so the hold counted from the latest clock.
+That is allowed, but the judge saw the server's time only when the caller woke, before and after the doubt. With a guard the run that counted had come later. The caller now wakes every 100 µs.
+In one failing sale, with the same luck up to that call, the judge then noted a lead of 1.183 s, which is what the hold had lasted too long.

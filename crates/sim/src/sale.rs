@@ -19,6 +19,8 @@ pub const HOLD: Duration = Duration::from_millis(600);
 const TOLERANCE: Duration = Duration::from_millis(200);
 /// In so long a node hears the others often enough to take their time.
 const HEARING: Duration = Duration::from_millis(300);
+/// A doubt lasts for about a round trip at least.
+const WATCH_EVERY: Duration = Duration::from_micros(100);
 const SEATS: usize = 3;
 const SERVERS_MAX: usize = 4;
 /// The machine whose clocks are set and stopped. All other nodes have a sound one each.
@@ -143,6 +145,7 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
             lead.update(|lead| lead.max(Duration::from_millis(if time.is_vague() { lead_ms } else { 0 })));
         }
     };
+    let host = pool.network.host(&node.process);
     pool.network.host(&node.process).spawn(Box::pin(async move {
         let call = async {
             match kind {
@@ -156,7 +159,14 @@ async fn reach_for(pool: &Pool, node: &Node, seat: String) -> Option<Call> {
             note_lead(server.pool_time());
             call.as_mut().poll(context)
         });
-        _ = tell.send(watch.await);
+        // A write may run in a task of its own, and in a doubt that is over before its caller wakes.
+        let keep_waking = async {
+            loop {
+                host.sleep(WATCH_EVERY).await;
+            }
+        };
+        let (watch, keep_waking) = (std::pin::pin!(watch), std::pin::pin!(keep_waking));
+        _ = tell.send(futures::future::select(watch, keep_waking).await.factor_first().0);
     }));
     let finding = match told.await {
         Ok(Ok(true)) if kind == 0 => Finding::Free,
