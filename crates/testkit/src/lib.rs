@@ -7,6 +7,7 @@
 //! What the fault runs use returns errors, for a run that breaks off is still judged. The rest panics.
 
 mod command;
+mod cores;
 mod edit;
 mod load;
 mod node;
@@ -32,6 +33,7 @@ pub use crate::ports::{free_address, reserve_address};
 pub use crate::process::{Process, is_running, signal};
 pub use crate::redis::{Redis, Reply, Wire, key, value};
 pub use crate::tools::{etcd_command, has_etcd, has_valkey, installed, valkey_command};
+pub use cores::Cores;
 
 /// Only so that a broken pool fails its test rather than hanging it.
 pub const PATIENCE: Duration = Duration::from_secs(90);

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use testkit::{Node, Process, reserve_address};
 
 use crate::free_list::{REGION_HEADER_BYTES, Watch};
-use crate::proxy::Network;
+use crate::proxy::{Network, Slowness};
 use crate::worker::{self, PATIENCE};
 
 /// In a child's environment, as `ppool up` sets it for its own.
@@ -119,7 +119,7 @@ fn replace_flag(node: &mut Node, flag: &str, with: &[&str]) -> Result<()> {
 }
 
 impl Pool {
-    pub fn start(shape: &Shape, regions: &Path, logs: &Path) -> Result<Pool> {
+    pub fn start(shape: &Shape, slowness: Slowness, regions: &Path, logs: &Path) -> Result<Pool> {
         let directory = tempfile::Builder::new().prefix("ppool-torture-").tempdir_in(regions)?;
         let Shape { boxes, box_mib, menders, rebuild_after_s, .. } = shape;
         let gateways = shape.gateways + shape.cluster;
@@ -148,12 +148,13 @@ impl Pool {
         }
         let _claims = nodes.iter().flat_map(Node::addresses).flat_map(UdpSocket::bind).collect();
         let nodes = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
-        let (running, network, logs) = (BTreeMap::new(), Network::new(), logs.to_owned());
+        let (running, network, logs) = (BTreeMap::new(), Network::new(slowness), logs.to_owned());
+        let has_proxies = shape.proxies || slowness != Slowness::default();
         let mut pool = Pool { running, nodes, network, box_bytes: box_mib << 20, logs, _claims, directory };
-        for index in (0..usize::from(*boxes)).filter(|_| shape.proxies) {
+        for index in (0..usize::from(*boxes)).filter(|_| has_proxies) {
             pool.hide_behind_proxy(&format!("box{index}"), index)?;
         }
-        for (index, name) in (FIRST_WITNESS..).zip(pool.names("witness")).filter(|_| shape.proxies) {
+        for (index, name) in (FIRST_WITNESS..).zip(pool.names("witness")).filter(|_| has_proxies) {
             pool.hide_behind_proxy(&name, index)?;
         }
         if let Some(url) = &shape.etcd {

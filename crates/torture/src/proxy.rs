@@ -12,10 +12,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use socket2::{Socket, Type};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+// Gain: the run shows calls that need too many round trips. Off, as it then makes a third as many calls. Use it after a
+// change to how servers take turns. journal/fault-runs-and-cores.md has such runs.
+#[derive(Clone, Copy, Default, PartialEq, Eq, clap::Args)]
+pub struct Slowness {
+    /// Hold what goes to a box back for up to this long
+    #[arg(long, default_value_t = 0)]
+    delay_ms: u64,
+    /// Stop each box's links for a tenth of the time, in spells of this mean length
+    #[arg(long, default_value_t = 0)]
+    stall_ms: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -46,11 +61,12 @@ struct Cuts {
 pub struct Network {
     cuts: watch::Sender<Cuts>,
     resets: watch::Sender<()>,
+    slowness: Slowness,
 }
 
 impl Network {
-    pub fn new() -> Network {
-        Network { cuts: watch::Sender::default(), resets: watch::Sender::default() }
+    pub fn new(slowness: Slowness) -> Network {
+        Network { cuts: watch::Sender::default(), resets: watch::Sender::default(), slowness }
     }
 
     pub fn forward(&self, box_index: usize, public: &str, private: String) -> Result<()> {
@@ -60,6 +76,10 @@ impl Network {
         let (cuts, mut resets, here) = (self.cuts.clone(), self.resets.subscribe(), listener.local_addr()?);
         inode_of(here, (Ipv4Addr::UNSPECIFIED, 0).into()).context("this kernel cannot look sockets up")?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let delay = Duration::from_millis(self.slowness.delay_ms);
+        if self.slowness.stall_ms > 0 {
+            runtime.spawn(keep_stalling(Duration::from_millis(self.slowness.stall_ms)));
+        }
         let accept = async move {
             let listener = TcpListener::from_std(listener)?;
             loop {
@@ -69,7 +89,8 @@ impl Network {
                 };
                 // Or a process that is cut off would get through by connecting anew.
                 note_sockets(&cuts);
-                let link = Link { box_index, inode: inode_of(peer, here).ok(), cuts: cuts.subscribe() };
+                let link =
+                    Link { box_index, inode: inode_of(peer, here).ok(), cuts: cuts.subscribe(), delay };
                 tokio::spawn(link.carry(stream, private.clone(), resets.clone()));
             }
         };
@@ -102,6 +123,7 @@ struct Link {
     /// Of the client's socket, unless it is closed already.
     inode: Option<u64>,
     cuts: watch::Receiver<Cuts>,
+    delay: Duration,
 }
 
 impl Link {
@@ -115,20 +137,35 @@ impl Link {
         client.set_nodelay(true)?;
         upstream.set_nodelay(true)?;
         let ((from_client, to_client), (from_box, to_box)) = (client.split(), upstream.split());
+        let requests = async {
+            if self.delay.is_zero() {
+                return drop(self.pump(from_client, to_box, Direction::ToBox).await);
+            }
+            let (into_line, out_of_line) = tokio::io::duplex(BUFFER_BYTES);
+            let _ = tokio::join!(
+                hold_back(from_client, into_line, self.delay),
+                self.pump(out_of_line, to_box, Direction::ToBox)
+            );
+        };
         // What a server sent before it hung up still reaches the box, even if the box's replies cannot be sent.
         let answers = async {
             let _ = self.pump(from_box, to_client, Direction::FromBox).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
         tokio::select! {
-            _ = async { tokio::join!(self.pump(from_client, to_box, Direction::ToBox), answers) } => {}
+            _ = async { tokio::join!(requests, answers) } => {}
             _ = resets.changed() => {}
         }
         Ok(())
     }
 
-    async fn pump(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, direction: Direction) -> Result<()> {
-        let (mut buffer, mut cuts) = (vec![0; 64 << 10], self.cuts.clone());
+    async fn pump(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: WriteHalf<'_>,
+        direction: Direction,
+    ) -> Result<()> {
+        let (mut buffer, mut cuts) = (vec![0; BUFFER_BYTES], self.cuts.clone());
         loop {
             let length = from.read(&mut buffer).await.unwrap_or(0);
             let lag = self.lag(&cuts.borrow(), direction);
@@ -152,6 +189,36 @@ impl Link {
             && cut.box_index.is_none_or(|index| index == self.box_index)
             && cut.pid.is_none_or(|pid| self.inode.is_some_and(|it| cuts.sockets.contains(&(pid, it))))
     }
+}
+
+/// Blocks the thread again and again, as if it had lost its core.
+async fn keep_stalling(mean: Duration) {
+    let spell = || mean.mul_f64((1.0 - rand::random::<f64>()).recip().ln());
+    loop {
+        sleep_until(Instant::now() + spell() * 9).await;
+        std::thread::sleep(spell());
+    }
+}
+
+/// Passes each piece on after a random part of `delay`, and meanwhile takes the next. They keep their order.
+async fn hold_back(mut from: ReadHalf<'_>, mut to: DuplexStream, delay: Duration) {
+    let (sender, mut pieces) = mpsc::unbounded_channel();
+    let take = async move {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await
+            && sender
+                .send((Instant::now() + delay.mul_f64(rand::random()), buffer[..length].to_vec()))
+                .is_ok()
+        {}
+    };
+    let give = async move {
+        while let Some((due, piece)) = pieces.recv().await {
+            sleep_until(due).await;
+            to.write_all(&piece).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    let _ = tokio::join!(take, give);
 }
 
 fn note_sockets(cuts: &watch::Sender<Cuts>) {
@@ -204,7 +271,8 @@ mod tests {
     #[test]
     fn a_cut_holds_one_direction_of_one_process_until_it_heals() {
         let (long, short) = (Duration::from_secs(30), Duration::from_millis(200));
-        let (network, listener) = (Network::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (network, listener) =
+            (Network::new(Slowness::default()), TcpListener::bind("127.0.0.1:0").unwrap());
         let public = testkit::free_address();
         network.forward(0, &public, listener.local_addr().unwrap().to_string()).unwrap();
         let mut client = TcpStream::connect(&public).unwrap();

@@ -45,7 +45,8 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Pieces => (Shape { gateways: 1, menders: 2, ..plain }, pieces::pieces),
     };
     let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);
-    let mut run = Run::new(Pool::start(&shape, regions, &directory)?, seed, directory.clone())?;
+    let mut run =
+        Run::new(Pool::start(&shape, settings.slowness, regions, &directory)?, seed, directory.clone())?;
     // A run that breaks off is still judged: its record may show why.
     let ending = script(&mut run, settings).and_then(|()| run.conclude());
     run.kill_workers();

@@ -1,10 +1,23 @@
 //! Short runs of `ppool-torture`, and proof that it notices a pool that breaks its promises.
+//!
+//! All runs start together, which overloads the machine several times over. That must break no promise but those about
+//! refusals. So a run with contended keys is made again with cores of its own, on a network that is as slow as the crowd
+//! makes it, and must then keep those too.
 
 use std::fs;
 use std::process::{Command, Output, Stdio};
-use std::sync::Once;
+use std::sync::{Once, RwLock};
 
-use testkit::{Pool, Process, etcd_command, finish, free_address, has_etcd, scratch, succeeds};
+use testkit::{Cores, Pool, Process, etcd_command, finish, free_address, has_etcd, scratch, succeeds};
+
+/// A run on a slow network keeps up to four cores busy, and a shared host may give only a third of those that it shows.
+const CORES_OF_A_RUN: usize = 16;
+const AS_SLOW_AS_THE_CROWD: &str = "--delay-ms 1 --stall-ms 10";
+/// The verdicts that any failed call breaks.
+const REFUSALS: [&str; 3] = ["6 no needless refusal", "9 with no fault", "9 two sound replicas"];
+
+/// Each run in the crowd has it for reading.
+static CROWD: RwLock<()> = RwLock::new(());
 
 /// Cargo builds only this package's binary for these tests, so `ppool` might be missing or out of date.
 fn build_ppool() {
@@ -29,31 +42,57 @@ fn ppool_torture(args: &[&str]) -> Command {
     command
 }
 
-/// The run must end well, with a verdict on each of `promises`. It bounds its own waits.
+/// The run must give a verdict on each of `promises`, and break none but those that are `excused`. It bounds its own waits.
 #[track_caller]
-fn torture(args: &str, promises: &[&str]) {
-    build_ppool();
+fn run(args: &str, promises: &[&str], excused: &[&str]) {
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let regions = scratch();
     let mut command = ppool_torture(&["--seed", "1", "--pause-us", "10000"]);
     command.args(args.split(' ')).arg("--out").arg(out.path()).arg("--regions").arg(regions.path());
     let Output { status, stdout, stderr } = command.output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
-    assert!(status.success(), "{stdout}{stderr}the record is kept in {}", out.keep().display());
+    let broken = Vec::from_iter(stdout.lines().filter_map(|line| line.strip_prefix("BROKEN ")));
+    let is_excused = |verdict: &&str| excused.iter().any(|promise| verdict.starts_with(promise));
+    let has_ended_well = status.code() == Some((!broken.is_empty()).into()) && broken.iter().all(is_excused);
+    assert!(has_ended_well, "{args}\n{stdout}{stderr}the record is kept in {}", out.keep().display());
     for promise in ["1, 2", "3", "7", "healed"].iter().chain(promises) {
-        assert!(stdout.contains(&format!("\nkept   {promise}")), "no verdict on {promise}:\n{stdout}");
+        let has_verdict = ["kept  ", "BROKEN"].iter().any(|it| stdout.contains(&format!("\n{it} {promise}")));
+        assert!(has_verdict, "no verdict on {promise}:\n{stdout}");
     }
+}
+
+#[track_caller]
+fn run_in_crowd(args: &str, promises: &[&str], excused: &[&str]) {
+    build_ppool();
+    let (_place, _core) = (CROWD.read(), Cores::take(1));
+    run(args, promises, excused);
+}
+
+#[track_caller]
+fn torture(args: &str, promises: &[&str]) {
+    run_in_crowd(args, promises, &[]);
+}
+
+#[track_caller]
+fn torture_contended(args: &str, promises: &[&str]) {
+    run_in_crowd(args, promises, &REFUSALS);
+    drop(CROWD.write());
+    let _cores = Cores::take(CORES_OF_A_RUN);
+    run(&format!("{args} {AS_SLOW_AS_THE_CROWD}"), promises, &[]);
 }
 
 #[test]
 fn boxes_are_killed_frozen_and_cut_off() {
     let promises = ["4 full only", "6 no needless refusal", "8 conditions", "a connection's order"];
-    torture("chaos --rounds 4 --faults kill,freeze,cut,split", &promises);
+    torture_contended("chaos --rounds 4 --faults kill,freeze,cut,split", &promises);
 }
 
 #[test]
 fn disks_come_back_empty_old_and_damaged() {
-    torture("chaos --rounds 4 --faults wipe,roll-back,flip,ambush", &["3 damage", "5 without a majority"]);
+    torture_contended(
+        "chaos --rounds 4 --faults wipe,roll-back,flip,ambush",
+        &["3 damage", "5 without a majority"],
+    );
 }
 
 #[test]
@@ -63,22 +102,25 @@ fn no_element_of_a_collection_is_lost_or_doubled_and_no_node_leaks() {
 
 #[test]
 fn majorities_are_lost() {
-    torture("chaos --rounds 3 --faults two-out,blackout,blackout-and-loss", &["5 without a majority"]);
+    torture_contended(
+        "chaos --rounds 3 --faults two-out,blackout,blackout-and-loss",
+        &["5 without a majority"],
+    );
 }
 
 #[test]
 fn a_box_is_added_and_drained_amid_other_faults() {
-    torture("chaos --rounds 1 --faults members", &["6 no needless refusal"]);
+    torture_contended("chaos --rounds 1 --faults members", &["6 no needless refusal"]);
 }
 
 #[test]
 fn no_call_fails_without_a_fault_or_for_one_box() {
-    torture("chaos --rounds 2 --faults calm,third", &["9 with no fault", "9 two sound replicas"]);
+    torture_contended("chaos --rounds 2 --faults calm,third", &["9 with no fault", "9 two sound replicas"]);
 }
 
 #[test]
 fn no_call_fails_for_a_witness() {
-    torture("chaos --rounds 2 --faults witness", &["9 two sound replicas"]);
+    torture_contended("chaos --rounds 2 --faults witness", &["9 two sound replicas"]);
 }
 
 /// With this seed each mender in turn is cut off from the boxes, and not from etcd.
@@ -88,13 +130,16 @@ fn a_standby_takes_over_from_a_mender_that_is_cut_off() {
         let (directory, url) = (scratch(), format!("http://{}", free_address()));
         let mut etcd = etcd_command(directory.path().to_str().unwrap(), &url);
         let _etcd = Process::spawn(etcd.stderr(Stdio::null())).unwrap();
-        torture(&format!("chaos --rounds 1 --faults take-over --etcd {url}"), &["6 no needless refusal"]);
+        torture_contended(
+            &format!("chaos --rounds 1 --faults take-over --etcd {url}"),
+            &["6 no needless refusal"],
+        );
     }
 }
 
 #[test]
 fn hot_keys_hashes_and_cluster_clients_outlast_their_gateways() {
-    torture("chaos --homes --rounds 2 --faults kill,freeze", &["cluster clients", "8 conditions"]);
+    torture_contended("chaos --homes --rounds 2 --faults kill,freeze", &["cluster clients", "8 conditions"]);
 }
 
 #[test]
@@ -104,7 +149,7 @@ fn values_in_pieces_outlast_a_lost_box_and_damage() {
 
 #[test]
 fn balances_add_up_and_dead_coordinators_leave_nothing() {
-    torture("bank --rounds 5", &["8 balances", "half-finished transactions", "9 with no fault"]);
+    torture_contended("bank --rounds 5", &["8 balances", "half-finished transactions", "9 with no fault"]);
 }
 
 #[test]
@@ -139,7 +184,7 @@ fn one_of_300_servers_gets_the_seat() {
 
 #[test]
 fn relayed_increments_count_once() {
-    torture("relay --rounds 4", &["8 relayed", "6 no needless refusal"]);
+    torture_contended("relay --rounds 4", &["8 relayed", "6 no needless refusal"]);
 }
 
 #[test]
