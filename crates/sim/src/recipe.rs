@@ -163,6 +163,7 @@ impl Recipe {
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
             node_cache: client::NodeCache::new(0),
+            threads: 1,
             calls_max: 64,
             combine_after_races: dice.pick(&[1, 1, 2]),
             timing: timing.clone(),
