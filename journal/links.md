@@ -49,6 +49,9 @@ Three holes were found by reading: a source that cannot be dialled published bef
 A gateway that has come and gone leaves a pulse on the boxes that never beats, so the roster can tell. And a write with messages is now refused before its commit if they could not be sent.
 So with events on, a gateway that reaches under half of the panel refuses writes to keys that it could reach. That reverses the choice above, for a right answer beats an answer.
 
+A later check of the promises still found a gap, once. A source came out of a pause just as a follower, which it had never seen, lost the boxes. It published after three beats, while the follower stayed sure for four.
+So after a start or a gap a source now waits for seven beats, about a second, before it goes without a follower whose card stands still.
+
 ### The panel
 
 Gateways that each used the first three boxes in their reach could share none. Most of the first three would let two boxes stop all messages of a large pool, and all boxes would cost each gateway a table for each box at each beat.

@@ -20,6 +20,8 @@ use crate::message::{Kind, Message};
 const BEATS_TO_SEE: u32 = 3;
 /// After so many the others have seen its own, and it has seen theirs as they were then.
 const BEATS_TO_BE_SEEN: u32 = 5;
+/// So many take longer than a follower stays sure after its last beat, with the time of that beat itself.
+const BEATS_TO_OUTLAST: u32 = 7;
 /// Keys beyond so many are only polled.
 const AWAITED_KEYS_MAX: usize = 1 << 15;
 /// A key stays awaited for at least so many beats, so that a worker's next wait costs no note.
@@ -300,7 +302,8 @@ impl State {
     fn review_followers(&mut self) {
         let back = self.linked_followers().filter(|follower| follower.outbox.has_been_heard());
         let back = HashSet::<u64>::from_iter(back.flat_map(|follower| follower.id));
-        let has_seen_all = self.has_seen_all();
+        // A follower whose card has not been seen to beat may have been cut off only just now.
+        let has_seen_all = self.beats_seeing >= BEATS_TO_OUTLAST;
         self.followers.retain(|_, follower| {
             let (Some(beats), Some(id)) = (&mut follower.beats_lost, follower.id) else {
                 return follower.beats_lost.is_none();

@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use super::mailbox::{Gap, Mailbox};
 use super::outbox::{Note, Receipt};
 use super::state::{End, Peer, State};
-use super::{BEAT, are_acknowledged};
+use super::{BEAT, BEAT_GAP_MAX, are_acknowledged};
 use crate::message::{Kind, Message};
 use crate::reply::Reply;
 
@@ -54,7 +54,7 @@ impl Pair {
         let mut pair =
             Pair { mailbox: subscribe(&mut follower, 1), source, follower, link: None, now: Time::ZERO };
         pair.publish("before the subscription");
-        pair.beats(5);
+        pair.beats(6);
         assert!(!pair.follower.hears_all() && !pair.source.may_publish());
         pair.link();
         pair.exchange();
@@ -205,6 +205,22 @@ fn a_source_that_cannot_be_dialled_announces_its_first_message_and_waits_for_the
         pair.beats(1);
     }
     assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
+}
+
+/// The follower has come during the source's gap, and has lost the boxes just as that ended.
+#[test]
+fn after_a_gap_a_source_publishes_only_once_an_unseen_follower_is_no_longer_sure() {
+    let Pair { mut source, now: first_beat_at, .. } = Pair::new();
+    source.note_gap(first_beat_at);
+    let mut now = first_beat_at;
+    loop {
+        source.beat(now, Some(Vec::new()), Time::ZERO);
+        if source.may_publish() {
+            break;
+        }
+        now += BEAT;
+    }
+    assert!(now > first_beat_at + BEAT + BEAT_GAP_MAX);
 }
 
 #[test]
