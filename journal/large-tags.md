@@ -49,3 +49,19 @@ Such a flag is empty. The next look gives all keys a lift from the salvaged seq,
 
 One flag for all tags of the bucket would need no walk. It would slow them for good, a split would have to copy it, and a former value that survives would still hide the present one.
 A child that is lost amid a split may still get such a value back from its parent, as it may any deleted key.
+
+## Forks
+
+`trust-disk` and `salvage --lost` can give up a flag, a key's delete in the tag's bucket, or its lift, while a box that had missed those has the outlying key. Scans and exports then listed what gets missed.
+
+| option | for | against |
+|---|---|---|
+| Tie each outlying name to a random id in the flag | It covers any loss, with no walk. | A key's former value can come back beside the same flag, so each departure needs an id. Scans, exports and the reaper must all ask the flag, and a salvage must guess the ids. |
+| Read every record in a fork | No change of layout. | Each fork would stay closed for that long, even in a pool without a large tag. |
+| Let summaries say where outlying keys are, and amend their tags' buckets in the fork (kept) | A fork reads all slots anyway, and shares the rest with a salvage. The keys are kept. | The partition stays closed while its outlying keys are read. |
+
+- **The summary had no free bit.** It says "no subject" beside a subject instead. An entry shows that it is outlying by half of its fingerprint.
+- **The two replicas are fenced and no quorum,** so the mender writes without agreement, and a crash between its two swaps leaves the higher state to win. The seq leaps as in a salvage, so no version falls.
+- **A walk that fails now keeps the partition closed,** and is tried again. A tag's bucket that is damaged is quarantined instead, and waits for a salvage.
+
+**What is left.** Three replicas are a quorum even if two are trusted. Such a partition serves at once and never forks, so there is no moment at which to amend it. To close it first would change the rule of quorums.

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! A flag is empty at first, and then has the tag's [`Departures`](crate::Departures). The sign comes from the secret key of the
-//! hash, so a client cannot make a key that passes for such a name.
+//! hash, so a client cannot make a key that passes for such a name. Half of such a name's fingerprint follows from its tag hash, so
+//! its entry shows what it is without its blob.
 
 use bytes::Bytes;
 use protocol::Rank;
@@ -30,11 +31,23 @@ impl Entry {
         self.is_hidden() && self.fingerprint.0 == self.tag.0
     }
 
+    /// True for an outlying key, and for one in 2^32 of all others.
+    #[inline]
+    pub fn may_be_outlying(&self) -> bool {
+        self.key_fingerprint().0 as u32 == outlying_mark(self.tag)
+    }
+
     /// Whether this keeps its key in the bucket. An intent may yet bring a value.
     #[inline]
     fn keeps_key(&self) -> bool {
         matches!(self.role, Role::Value | Role::Intent) && !self.is_overflow_flag()
     }
+}
+
+/// Each of its bits has one in it that does not choose the bucket. So it tells the keys of a bucket apart like any hash.
+#[inline]
+fn outlying_mark(TagHash(hash): TagHash) -> u32 {
+    (hash ^ hash >> 32) as u32
 }
 
 /// What callers see of the rank of a state in which an outlying key was seen. It is above all ranks of its tag's bucket.
@@ -109,6 +122,13 @@ impl Geometry {
         self.outlying_key(&name).map(|key| name.slice_ref(key)).unwrap_or(name)
     }
 
+    /// That of a stored `name`, from its [hash](Geometry::hash).
+    #[inline]
+    pub(crate) fn fingerprint_from(&self, name: &[u8], (place, own): (u64, u64)) -> Fingerprint {
+        let is_outlying = self.outlying_key(name).is_some();
+        Fingerprint(if is_outlying { own << 32 | u64::from(outlying_mark(TagHash(place))) } else { own })
+    }
+
     fn outlying_sign(&self) -> [u8; 8] {
         self.hash(&self.hash_key[1].to_le_bytes()).0.to_le_bytes()
     }
@@ -128,6 +148,9 @@ fn an_outlying_name_has_its_keys_slot_and_no_tag_and_only_its_pool_knows_it() {
     for key in (0..2000).map(|number| Bytes::from(format!("seat:{{show {number}}}:{{{number}}}"))) {
         let name = own.outlying_name(&key);
         assert_eq!((HashSlot::of(&name), own.may_leave(&name)), (HashSlot::of(&key), false));
+        let entry = |it| Entry { fingerprint: own.locate(it).1, tag: own.tag_hash(it), ..Entry::default() };
+        assert_eq!([&name, &key].map(|it| entry(it).may_be_outlying()), [true, false]);
+        assert_eq!(own.fingerprint(&name), own.locate(&name).1);
         assert_eq!((own.key_of(name.clone()), other.key_of(name.clone())), (key.clone(), name));
         assert_eq!(own.locate(&own.overflow_flag(&key)).0, own.locate(&key).0);
     }

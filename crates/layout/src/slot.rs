@@ -6,6 +6,8 @@
 //! tie       the head, with a checksum of the bucket, the fields and the subject XORed into its upper 50 bits
 //! ```
 //!
+//! A subject that is not zero, though the fields say that there is none, is that of a state with an outlying key.
+//!
 //! The fields and the subject are stored with the head XORed in. So every swap changes all three words, and the CASes of
 //! one that has lost find nothing that they expect.
 //!
@@ -46,6 +48,8 @@ pub struct Summary {
     pub plain: bool,
     /// See [`State::unborn`](crate::State::unborn). That is rare, so only the record says it.
     pub unborn: bool,
+    /// Some entry [may be outlying](Entry::may_be_outlying). Only the mender asks.
+    pub outlying: bool,
 }
 
 impl Summary {
@@ -62,6 +66,7 @@ impl Summary {
             plain: state.plain,
             blind: state.blind,
             unborn: state.unborn,
+            outlying: state.entries.iter().any(Entry::may_be_outlying),
             read_record: !state.history.marks.is_empty()
                 || state.stamp.is_some()
                 || (state.blind && state.guarded),
@@ -186,18 +191,18 @@ impl Slot {
     ) -> Option<[u64; 3]> {
         let rank =
             SUMMARY_RANK.pack(summary.rank()).filter(|_| summary.vote.promised == summary.rank().view)?;
-        if summary.unborn {
+        let subject = summary.subject.unwrap_or_default().0;
+        if summary.unborn || (summary.outlying && subject == 0) {
             return None;
         }
         let flags = [
             summary.plain,
-            summary.subject.is_some(),
+            summary.subject.is_some() && !summary.outlying,
             summary.neighbours,
             summary.blind,
             summary.read_record,
         ];
         let fields = flags.into_iter().fold(rank, |fields, flag| fields << 1 | u64::from(flag));
-        let subject = summary.subject.unwrap_or_default().0;
         Some(tied_words(geometry, bucket, head, fields, subject))
     }
 
@@ -231,14 +236,16 @@ impl Slot {
         }
         let [fields, subject, _] = self.summary.map(|word| word ^ self.head);
         let rank = SUMMARY_RANK.unpack(fields >> FLAG_BITS);
+        let has_subject = bits(fields, 3, 1) == 1;
         Some(Summary {
             vote: Vote { rank, promised: rank.view },
             plain: bits(fields, 4, 1) == 1,
-            subject: (bits(fields, 3, 1) == 1).then_some(Fingerprint(subject)),
+            subject: (has_subject || subject != 0).then_some(Fingerprint(subject)),
             neighbours: bits(fields, 2, 1) == 1,
             blind: bits(fields, 1, 1) == 1,
             read_record: bits(fields, 0, 1) == 1,
             unborn: false,
+            outlying: !has_subject && subject != 0,
         })
     }
 

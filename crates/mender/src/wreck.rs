@@ -74,7 +74,13 @@ impl Wreck {
 }
 
 /// The states whose records can be read, highest first. The step keeps all of their blobs that are sound.
-pub async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
+async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
+    let states = read_members(step).await?;
+    if can_judge(step) { Ok(states) } else { Err(Fault::Silent) }
+}
+
+/// The same in any partition whose members all answer.
+pub async fn read_members(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
     step.insist_on(step.reachable());
     step.hear_all().await;
     let mut states = Vec::new();
@@ -89,14 +95,14 @@ pub async fn read_states(step: &Step) -> Result<Vec<(Replica, State)>, Fault> {
         }
     }
     let heard = step.heard();
-    if !can_judge(step) || !(heard.sound() | heard.damaged()).includes(step.group().active()) {
+    if !(heard.sound() | heard.damaged()).includes(step.group().members().without(Replica::Incoming)) {
         return Err(Fault::Silent);
     }
     states.sort_by_key(|(_, state)| Reverse(state.rank));
     Ok(states)
 }
 
-fn is_whole(step: &Step, entries: &[Entry]) -> bool {
+pub fn is_whole(step: &Step, entries: &[Entry]) -> bool {
     entries.iter().all(|entry| step.blob(entry).is_some())
 }
 

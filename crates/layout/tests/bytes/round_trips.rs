@@ -19,11 +19,12 @@ proptest! {
     fn summaries(
         rank in rank(SUMMARY_WIDTHS),
         subject: Option<u64>,
-        [neighbours, blind, read_record, plain] in any::<[bool; 4]>(),
+        [neighbours, blind, read_record, plain, outlying] in any::<[bool; 5]>(),
         head in samples::record_head(),
     ) {
-        let subject = subject.map(Fingerprint);
-        let summary = Summary { subject, neighbours, blind, read_record, plain, ..samples::summary_at(rank) };
+        let (outlying, subject) = (outlying && subject > Some(0), subject.map(Fingerprint));
+        let summary =
+            Summary { subject, neighbours, blind, read_record, plain, outlying, ..samples::summary_at(rank) };
         let head = head.to_word(&GEOMETRY, BUCKET);
         let slot = Slot { head, summary: Slot::summary_words(&GEOMETRY, BUCKET, head, &summary).unwrap() };
         prop_assert!(slot.may_vouch_for(head));

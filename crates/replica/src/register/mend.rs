@@ -82,8 +82,8 @@ pub async fn mend_notes(step: &Step) -> Result<bool, Fault> {
     note_word::erase(step, step.heard().false_notes(&commit_note::seen(step))).await.map(|()| true)
 }
 
-/// For a salvage: puts `state` on every replica in `heard`, all of which are quarantined. It gets `seq`, in a rank that
-/// is above all that they showed, and above `also_shown`.
+/// For a salvage or a fork: puts `state` on every replica in `heard`. Those are quarantined, or else no quorum, so nobody else
+/// writes. It gets `seq`, in a rank that is above all that they showed, and above `also_shown`.
 pub async fn overwrite(
     step: &Step,
     heard: &Heard,
@@ -95,9 +95,11 @@ pub async fn overwrite(
     let shown = heard.answers.0.iter().filter_map(Answer::shown_rank).chain(also_shown);
     let in_generation = shown.map(|rank| rank.view).filter(|view| view.generation == group.generation());
     let first = in_generation.fold(heard.lowest_open_view(), View::max).next();
-    let view = if group.can_be_primary(group.primary(first)) { first } else { first.next() };
-    let (primary, state) = (group.primary(view), State { rank: Rank { view, seq }, ..state });
     let replicas = heard.sound() | heard.damaged();
+    let leads = |primary| group.can_be_primary(primary) && replicas.contains(primary);
+    let mut views = [first, first.next(), first.next().next()].into_iter();
+    let view = views.find(|&view| leads(group.primary(view))).ok_or(Fault::Silent)?;
+    let (primary, state) = (group.primary(view), State { rank: Rank { view, seq }, ..state });
     // They may name what is now given up.
     commit_note::read(step, replicas).await?;
     note_word::erase(step, replicas).await?;

@@ -1,5 +1,7 @@
 //! Tags that have outgrown their bucket.
 
+mod forks;
+
 use client::internal::Recency;
 use client::{Condition, Error, Expiry, Server};
 
@@ -262,36 +264,6 @@ fn a_salvage_keeps_a_flag_whose_name_is_damaged() {
         let told = salvage(pool, bucket).await?;
         flag_on(&pool.network.boxes[0]).or(flag_on(&pool.network.boxes[1]))?;
         require(told.unreadable_keys.is_empty(), "the flag is taken for a lost key")
-    });
-}
-
-/// One of the two disks that are left is from before the overflow. The other has missed it, and has a later write.
-#[test]
-#[should_panic(expected = "a scan lists a key that no get finds")]
-fn a_trusted_disk_that_has_lost_a_flag_leaves_no_outlying_key_behind() {
-    play_on_seeds(1, overflow_at_the_third_key, async |pool, caller| {
-        let (server, key, bucket) = (&caller.server, key_apart(pool), pool.plan.geometry.locate(b"{t}").0);
-        let [old, third, lagging] = boxes_of(pool, &caller, bucket).await;
-        kill_all(pool, Role::Mender);
-        let image = image_of(&old);
-        without(pool, &caller, &lagging, fill(server, 3)).await?;
-        said(server.put(&key, "sold").await)?;
-        pool.world.sleep(ms(200)).await;
-        third.lose_power(&pool.world);
-        roll_back(pool, &old, image);
-        old.boot(&pool.world);
-        start_dogged_mender(pool, |_| ());
-        let trust_and_read = async || {
-            trust(pool, &old);
-            value(&newcomer(pool).await?, &key).await
-        };
-        let found = pool.eventually(ms(60_000), trust_and_read).await?;
-        let (reader, mut cursor, mut is_listed) = (newcomer(pool).await?, None, false);
-        while cursor != Some(0) {
-            let (next, keys) = said(reader.scan(cursor.unwrap_or(0), 100).await)?;
-            (cursor, is_listed) = (Some(next), is_listed || keys.iter().any(|it| *it == key));
-        }
-        require(is_listed == found.is_some(), "a scan lists a key that no get finds")
     });
 }
 
