@@ -4,7 +4,7 @@
 
 **Cause.** The gateway admitted everything, and served all equally.
 
-**Fix.** `gateway/src/gate.rs`. An earlier trial had shown that prompt refusals alone use the thread up, and that 64 places, newest first, keep most of the rate. Two things differ from that trial, both by reasoning:
+**Fix.** `gateway/src/limits/gate.rs`. An earlier trial had shown that prompt refusals alone use the thread up, and that 64 places, newest first, keep most of the rate. Two things differ from that trial, both by reasoning:
 
 - A fixed number would let 64 calls that wait for a dead box shut all others out. So the number follows how late the thread's own timer, and a letter to a home, come round.
 - Newest first starves patient clients, who were all served before. So it holds only for 16 places after each client that gives up.
@@ -27,7 +27,7 @@ A first version asked only whether they are out at that moment. In the simulator
 
 With 3,000 clients the gate kept a fifth of the rate. They make 12,000 connections a second, and the thread took, read, refused and closed each.
 
-**Fix.** `gateway/src/door.rs`. While the lines are long, a new connection stays on the lobby's thread, and most give up there.
+**Fix.** `gateway/src/limits/door.rs`. While the lines are long, a new connection stays on the lobby's thread, and most give up there.
 
 | thousands answered in time, a second | before: 0b51f7fa | after: e9934258 |
 |---|---|---|

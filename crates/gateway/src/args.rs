@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::events::Events;
+use crate::pubsub::events::Events;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -77,7 +77,7 @@ pub struct Args {
     /// Serve Prometheus metrics on this port or address
     // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
     // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.
-    #[arg(long, value_name = "ADDRESS", value_parser = crate::metrics::parse_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::stats::metrics::parse_address)]
     pub metrics: Option<SocketAddr>,
     /// Clients beyond this many are refused. Connections count once they have given the password
     #[arg(long, default_value_t = 10_000)]
@@ -108,7 +108,7 @@ impl Args {
         self.home_threads = self.home_threads.or(all);
     }
 
-    /// The threads that are [homes](crate::homes).
+    /// The threads that are [homes](crate::threads::homes).
     pub(crate) fn homes(&self) -> Range<usize> {
         let threads = self.threads.get();
         0..self.home_threads.map_or(threads / 2, NonZeroUsize::get).clamp(1, threads)

@@ -24,7 +24,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::reply::Reply;
+use crate::resp::reply::Reply;
 
 /// The subcommand under which this program must call [`crate::run_helper`].
 pub const HELPER_COMMAND: &str = "script-helper";

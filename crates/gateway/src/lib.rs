@@ -2,102 +2,62 @@
 //!
 //! Each module uses only those that come after it in this list.
 //!
-//! | modules | job |
+//! | module | job |
 //! |---|---|
-//! | `listener`, `lobby`, `socket` | Sockets, TLS, threads and strangers. Nothing below knows of them, so the simulator can run the rest. |
-//! | `service`, `presence` | One thread: joins the pool and the other gateways, and serves the byte streams that it is handed. |
-//! | `connection`, `intake`, `input`, `arrivals`, `output` | One client's bytes. |
-//! | `pipeline`, `read_batch` | Which of a client's commands may run together, and still take effect in order. |
-//! | `dispatch`, `blocking`, `transaction`, `script_command`, `script_batch`, `execute` | How commands become calls. |
-//! | `replay` | The same commands, for `ppool follow`. |
-//! | `slow_lane`, `key_search`, `helper_job` | Scripts that are too slow for a thread that serves, or use keys that they have not named. |
-//! | `commands`, `session`, `lua`, `script_cache` | What each command does. |
-//! | `store`, `draft` | Every call to the pool, with its deadline and the memory that it takes. |
-//! | `shared`, `backlog`, `door`, `guesses`, `helpers`, `activity`, `meters`, `args` | What all threads share. |
-//! | `worker`, `gate`, `budget`, `promise`, `task`, `hot_keys` | What the connections of one thread share. |
-//! | `caller`, `parting` | Whether a client that has closed has given its writes up. |
-//! | `mesh`, `waiters`, `key_filter`, `events`, `message` | Who waits for a key or listens to a channel, here and on other gateways, and the links to those. |
+//! | `listen` | Sockets, TLS and threads. Only its `service` knows nothing of them, so the simulator runs that and the rest. |
+//! | `connection` | One client's bytes. |
+//! | `execute` | How commands become calls, and which of a client's may run together and still take effect in order. |
+//! | `commands` | What each command does. |
+//! | `store` | Every call to the pool, with its deadline and the memory that it takes. |
+//! | `presence`, `claim`, `worker`, `shared`, `helpers`, `args` | What the connections of one thread share, and what all threads do. |
+//! | `draft` | The keys as a command sees and changes them. |
+//! | `patience` | Whether a client still waits for its replies. |
+//! | `limits` | Bounds on memory and on calls in flight. |
+//! | `threads` | Which thread makes a call, and how it gets there. |
+//! | `stats` | Counts, and the port that Prometheus reads. Meta and the mender use that too. |
+//! | `pubsub` | Who waits for a key or listens to a channel, here and on other gateways, and the links to those. |
 //! | `cluster` | Which gateway a cluster client should ask for a key. |
-//! | `homes`, `post` | Which thread makes a call, and how it gets there. |
-//! | `metrics` | The port that Prometheus reads. Meta and the mender use it too. |
-//! | `request`, `reply`, `library`, `words` | The wire format. |
+//! | `lua` | Scripts, and their sandbox. |
+//! | `resp` | The wire format. |
 
-mod activity;
 mod args;
-mod arrivals;
-mod backlog;
-mod blocking;
-mod budget;
-mod caller;
 pub mod claim;
 mod cluster;
 mod commands;
 mod connection;
-mod demand;
-mod dispatch;
-mod door;
 mod draft;
-mod events;
 mod execute;
-mod gate;
-mod glob;
-mod guesses;
-mod helper_job;
 mod helpers;
-mod homes;
-mod hot_keys;
-mod input;
-mod intake;
-mod key_filter;
-mod key_search;
-mod library;
-mod listener;
-mod lobby;
+mod limits;
+mod listen;
 mod lua;
-mod mesh;
-mod message;
-mod meters;
-pub mod metrics;
-mod output;
-mod parting;
-mod pipeline;
-mod post;
+mod patience;
 mod presence;
-mod promise;
-mod read_batch;
-pub mod replay;
-mod reply;
-mod request;
-mod script_batch;
-mod script_cache;
-mod script_command;
-mod service;
-mod session;
+mod pubsub;
+mod resp;
 mod shared;
-mod slow_lane;
-mod socket;
+mod stats;
 mod store;
-mod task;
-mod transaction;
-mod waiters;
-mod words;
+mod threads;
 mod worker;
 
 pub use crate::args::{Args, Order};
-pub use crate::caller::Delivery;
 pub use crate::commands::info::resident_bytes;
-pub use crate::helper_job::run_helper;
+pub use crate::execute::helper_job::run_helper;
 pub use crate::helpers::HELPER_COMMAND;
-pub use crate::listener::run;
+pub use crate::listen::listener::run;
+pub use crate::listen::service::Service;
+pub use crate::patience::caller::Delivery;
+pub use crate::patience::parting::Close;
 #[cfg(fuzzing)]
-pub use crate::mesh::garbage::hear_garbage;
-pub use crate::parting::Close;
-pub use crate::service::Service;
+pub use crate::pubsub::mesh::garbage::hear_garbage;
+pub use commands::replay;
+pub use stats::metrics;
 
 /// Any bytes parse alike however they are cut, and what comes out can be looked up as a command.
 #[cfg(fuzzing)]
 pub fn parse_garbage(stream: &[u8], piece_bytes: usize, authenticated: bool) {
-    for words in request::rig::parse_garbage(stream, piece_bytes, authenticated) {
+    for words in resp::request::rig::parse_garbage(stream, piece_bytes, authenticated) {
         let _ = commands::Request::new(words).map(|request| request.keys().count());
     }
 }
@@ -118,7 +78,7 @@ pub fn run_garbage_script(source: &[u8], argument: &[u8]) {
     eval(source);
     let answer = eval(b"return #KEYS + #('a'):rep(5) + cjson.decode('[3]')[1] + redis.call('INCR', KEYS[1])");
     // Under the sanitizers even this may run out of time.
-    assert!(matches!(answer, Some(reply::Reply::Integer(11) | reply::Reply::Deferred)));
+    assert!(matches!(answer, Some(resp::reply::Reply::Integer(11) | resp::reply::Reply::Deferred)));
 }
 
 /// Runs commands one after another on keys that begin absent, with all keyspace events on. Scripts are left out.

@@ -5,7 +5,7 @@ use client::internal::Roster;
 use fabric::Host;
 
 use crate::cluster::{self, Member};
-use crate::mesh::{Contact, Peer};
+use crate::pubsub::mesh::{Contact, Peer};
 use crate::shared::Shared;
 
 /// The second part is there with `--cluster`.

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use client::internal::Share;
 
-use crate::activity::Activity;
 use crate::args::Order;
-use crate::backlog::BacklogMemory;
 use crate::cluster::Cluster;
-use crate::demand::Demand;
-use crate::door::Door;
-use crate::guesses::Guesses;
 use crate::helpers::Helpers;
-use crate::homes::Homes;
-use crate::mesh::Mesh;
-use crate::meters::Meters;
+use crate::limits::backlog::BacklogMemory;
+use crate::limits::door::Door;
+use crate::limits::guesses::Guesses;
+use crate::pubsub::mesh::Mesh;
+use crate::stats::activity::Activity;
+use crate::stats::meters::Meters;
+use crate::threads::demand::Demand;
+use crate::threads::homes::Homes;
 
 /// Enough for any command on one or two keys.
 const WORKSPACE_BYTES_MIN: usize = 6 << 20;

@@ -21,7 +21,7 @@ pub use self::known_map::KnownMap;
 use self::listing::Overlap;
 use self::origins::{NEWS_BEATS, Origins, origin_of};
 pub use self::slot_map::{Card, SlotMap};
-use crate::reply::Reply;
+use crate::resp::reply::Reply;
 
 /// A connection keeps its map this long, so that threads do not meet at the lock for every command.
 const MAP_AGE_MAX: Duration = Duration::from_millis(20);

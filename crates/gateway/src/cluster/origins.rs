@@ -204,10 +204,10 @@ mod tests {
         };
         origins.show(&mut card, &map);
         assert_eq!(card.told.len(), NEWS_MAX);
-        let contact = crate::mesh::Contact {
+        let contact = crate::pubsub::mesh::Contact {
             id: u64::MAX,
             address: Some((std::net::Ipv6Addr::LOCALHOST, u16::MAX).into()),
-            events: (u64::MAX, crate::events::Events(u16::MAX)),
+            events: (u64::MAX, crate::pubsub::events::Events(u16::MAX)),
             ..Default::default()
         };
         assert!(Roster::fits(&(contact, Some(card))));

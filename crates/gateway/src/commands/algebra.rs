@@ -7,8 +7,8 @@ use types::{Order, Page, Scored, Set, SortedSet, Type};
 use super::collections::{self, at_least, bulks};
 use super::{scores, sets};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer, quoted};
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, Reply, integer, quoted};
+use crate::resp::words::{lowercase, option_name};
 
 const NEGATIVE_LIMIT: &str = "ERR LIMIT can't be negative";
 

@@ -7,8 +7,8 @@ use client::{VALUE_BYTES_MAX, ValueKind};
 
 use super::strings::{BYTES_MAX_IN_REDIS, TOO_LONG};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::{option_name, parse_integer, up_to_zero};
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::{option_name, parse_integer, up_to_zero};
 
 /// Counting bits takes about as long as copying an eighth as many bytes.
 const BYTES_PER_COST: usize = 8;

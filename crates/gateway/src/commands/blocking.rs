@@ -1,7 +1,7 @@
 //! The blocking pops, and how any command says that it may wait.
 //!
 //! Such a command is a plain function over a draft, which answers nil if it finds nothing. In a transaction or a script
-//! that is its reply. By itself it is [run again](crate::blocking) whenever one of its keys may have changed.
+//! that is its reply. By itself it is [run again](crate::execute::blocking) whenever one of its keys may have changed.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use types::{End, Order};
 
 use super::{lists, scores, sorted_sets};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
+use crate::resp::reply::{Answer, Reply};
 
 /// What a command waits for, once it has answered nil.
 pub struct Wait {
@@ -65,7 +65,7 @@ impl Form {
             Form::Keys => (1..last, last),
             Form::Move => (1..2, last),
             Form::Numbered => {
-                let count = usize::try_from(crate::words::parse_integer(&words[2])?).ok()?;
+                let count = usize::try_from(crate::resp::words::parse_integer(&words[2])?).ok()?;
                 (3..3 + words[3..].get(..count)?.len(), 1)
             }
         };

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use super::expiry::{Clock, set_deadline};
 use super::floats::{BEYOND_FLOATS, Float};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::{option_name, parse_integer};
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::{option_name, parse_integer};
 
 const CROSSED_BOUNDS: Reply = Reply::fixed_error("ERR LBOUND can't be greater than UBOUND");
 

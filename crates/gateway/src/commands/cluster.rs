@@ -8,9 +8,9 @@ use client::HashSlot;
 
 use super::subcommand::bad_subcommand;
 use crate::cluster::{CLUSTER_DOWN, Card, Cluster, KnownMap, SlotMap};
-use crate::reply::{Answer, Reply};
-use crate::session::Session;
-use crate::words::lowercase;
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::words::lowercase;
+use crate::store::session::Session;
 
 fn cluster_of(session: &Session) -> Result<&Cluster, Reply> {
     // Clients know the first sentence.

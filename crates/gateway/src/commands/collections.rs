@@ -9,9 +9,9 @@ use client::{Start, Stop};
 use types::{Collection, Draw, Error, Order, Page, Result as Typed};
 
 use crate::draft::Draft;
-use crate::glob::{self, Glob};
-use crate::reply::{Answer, Form, Listing, Reply, integer};
-use crate::words::{lowercase, option_name, parse_cursor, parse_integer};
+use crate::resp::glob::{self, Glob};
+use crate::resp::reply::{Answer, Form, Listing, Reply, integer};
+use crate::resp::words::{lowercase, option_name, parse_cursor, parse_integer};
 
 /// How the error begins for a limit that Redis lacks.
 pub const LIMIT: &str = "ERR beyond a limit: ";

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::words::option_name;
 
 const DIGEST_DIGITS: usize = 16;
 

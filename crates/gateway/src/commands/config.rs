@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 use super::subcommand::bad_subcommand;
-use crate::activity::SlowLog;
-use crate::glob::Glob;
-use crate::reply::{Answer, Reply, integer, quoted};
-use crate::session::Session;
-use crate::words::lowercase;
+use crate::resp::glob::Glob;
+use crate::resp::reply::{Answer, Reply, integer, quoted};
+use crate::resp::words::lowercase;
+use crate::stats::activity::SlowLog;
+use crate::store::session::Session;
 
 const SLOW_THRESHOLD: &str = "slowlog-log-slower-than";
 const EVENTS: &str = "notify-keyspace-events";

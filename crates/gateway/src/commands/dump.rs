@@ -8,8 +8,8 @@ use super::expiry::{Clock, set_deadline};
 use super::hashes;
 use super::strings::TOO_LONG;
 use crate::draft::{Draft, Value};
-use crate::reply::{Answer, Reply, integer};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::option_name;
 
 /// No collection that one command may write takes more memory once it is unpacked.
 const UNPACKED_BYTES_MAX: u64 = 16 << 20;

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::draft::{Draft, Effect};
-use crate::words::{lowercase, parse_integer};
+use crate::resp::words::{lowercase, parse_integer};
 
 /// The letter of each type's class.
 const GENERIC: char = 'g';

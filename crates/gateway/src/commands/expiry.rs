@@ -8,8 +8,8 @@ use client::internal::expiry_at_ms;
 
 use super::hashes::{own_deadline, set_own_deadline};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer, quoted};
-use crate::words::{lowercase, option_name, up_to_zero};
+use crate::resp::reply::{Answer, Reply, integer, quoted};
+use crate::resp::words::{lowercase, option_name, up_to_zero};
 
 /// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
 const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;

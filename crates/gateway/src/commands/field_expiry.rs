@@ -9,8 +9,8 @@ use super::collections::{at_least, bulk_or_nil};
 use super::expiry::Clock;
 use super::hashes::{change, read};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::option_name;
 
 const NO_FIELD: i64 = -2;
 const NO_DEADLINE: i64 = -1;

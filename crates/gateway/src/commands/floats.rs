@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
-use crate::reply::Reply;
+use crate::resp::reply::Reply;
 
 pub const BEYOND_FLOATS: Reply =
     Reply::fixed_error("ERR a float must be decimal, below 1.8e308, and 0 or above 5e-324");

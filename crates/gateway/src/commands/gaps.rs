@@ -4,8 +4,8 @@
 //! queued, or its error would come when the writes beside it have been applied.
 
 use super::{Request, config, inspect, local};
-use crate::reply::Reply;
-use crate::words::{lowercase, parse_integer};
+use crate::resp::reply::Reply;
+use crate::resp::words::{lowercase, parse_integer};
 
 pub fn check_supported(Request { command, words, .. }: &Request) -> Result<(), Reply> {
     let [second, third] =

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use self::globe::Place;
 use super::{scores, sorted_sets};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::words::option_name;
 
 fn real(word: &[u8], error: &'static str) -> Result<f64, Reply> {
     scores::parse(word).ok_or(Reply::fixed_error(error))

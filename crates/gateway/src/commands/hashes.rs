@@ -8,8 +8,8 @@ use types::{Hash, Result as Typed};
 use super::collections::{self, Stretch, bulk_or_nil, bulks, number};
 use super::floats::{BEYOND_FLOATS, Float};
 use crate::draft::{Draft, Value};
-use crate::reply::{Answer, Form, Reply, integer, quoted};
-use crate::words::{lowercase, parse_integer};
+use crate::resp::reply::{Answer, Form, Reply, integer, quoted};
+use crate::resp::words::{lowercase, parse_integer};
 
 /// The key's value if that is a flat hash, and an empty one if the key is absent.
 fn flat(draft: &mut Draft, key: &[u8]) -> Option<Value> {

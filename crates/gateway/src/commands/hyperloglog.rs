@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::collections::number;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
+use crate::resp::reply::{Answer, Reply};
 
 const INDEX_BITS: u32 = 14;
 const REGISTERS: usize = 1 << INDEX_BITS;

@@ -8,11 +8,11 @@ use tokio::sync::oneshot;
 
 use super::local::REDIS_VERSION;
 use super::name_at;
-use crate::activity::Usage;
-use crate::message::Kind;
-use crate::reply::{Answer, Reply};
-use crate::script_cache;
-use crate::session::Session;
+use crate::lua::script_cache;
+use crate::pubsub::message::Kind;
+use crate::resp::reply::{Answer, Reply};
+use crate::stats::activity::Usage;
+use crate::store::session::Session;
 
 /// INFO must answer promptly also while the pool does not. A count that takes longer is for the next INFO.
 const COUNT_WAIT_MAX: Duration = Duration::from_millis(250);

@@ -7,12 +7,12 @@ use super::kill::kill;
 use super::local::client_name;
 use super::name_at;
 use super::subcommand::bad_subcommand;
-use crate::activity::{Client, SlowCommand};
-use crate::library::parse_switch;
-use crate::reply::{Answer, Reply, integer};
-use crate::session::{Muting, Session};
-use crate::waiters::Unblock;
-use crate::words::lowercase;
+use crate::patience::library::parse_switch;
+use crate::pubsub::waiters::Unblock;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::lowercase;
+use crate::stats::activity::{Client, SlowCommand};
+use crate::store::session::{Muting, Session};
 
 /// How many entries SLOWLOG GET and HOTKEYS give unless asked for another number.
 const ENTRIES_BY_DEFAULT: usize = 10;

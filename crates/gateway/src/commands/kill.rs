@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::collections::{at_least, is_first_of};
-use crate::reply::{Answer, Reply, quoted};
-use crate::session::Session;
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, Reply, quoted};
+use crate::resp::words::{lowercase, option_name};
+use crate::store::session::Session;
 
 pub fn kill(session: &mut Session, filters: &[Bytes]) -> Answer {
     let (shared, now, own_id) = (session.shared(), session.store.worker.now(), session.client().id);

@@ -4,8 +4,8 @@ use bytes::Bytes;
 
 use super::collections::{LIMIT, number};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::option_name;
 
 /// The most that the product of the two lengths may be. Each cell takes two bytes, and a few nanoseconds of a thread that
 /// serves others.

@@ -7,8 +7,8 @@ use super::collections::{
     self, Stretch, at_least, bulk_or_nil, bulks, is_first_of, number, ranks, signed_count,
 };
 use crate::draft::Draft;
-use crate::reply::{Answer, Form, Reply, integer, quoted};
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, Form, Reply, integer, quoted};
+use crate::resp::words::{lowercase, option_name};
 
 const ENDS: [&str; 2] = ["left", "right"];
 

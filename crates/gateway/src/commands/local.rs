@@ -6,10 +6,10 @@ use bytes::Bytes;
 use client::internal::Stamp;
 use subtle::ConstantTimeEq;
 
-use crate::reply::{Answer, Protocol, Reply, integer, quoted};
-use crate::session::Session;
+use crate::resp::reply::{Answer, Protocol, Reply, integer, quoted};
+use crate::resp::words::{lowercase, parse_integer};
 use crate::shared::Shared;
-use crate::words::{lowercase, parse_integer};
+use crate::store::session::Session;
 
 pub const NO_AUTH: Reply = Reply::fixed_error("NOAUTH Authentication required.");
 pub const WRONG_PASSWORD: Reply =
@@ -101,7 +101,7 @@ impl Credentials<'_> {
     }
 }
 
-/// Must come before a local command runs. A password waits for its turn among the [guesses](crate::guesses), as a
+/// Must come before a local command runs. A password waits for its turn among the [guesses](crate::limits::guesses), as a
 /// stranger's does, and a wrong one fails here.
 pub async fn check_guess(session: &mut Session, name: &str, words: &[Bytes]) -> Result<(), Reply> {
     let offered = match name {

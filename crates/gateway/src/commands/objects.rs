@@ -9,8 +9,8 @@ use super::collections;
 use super::sets::{SORTED_INTEGERS_MAX, are_few_integers};
 use super::subcommand::check_subcommand;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::{lowercase, option_name, parse_integer};
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::{lowercase, option_name, parse_integer};
 
 /// With its default settings, Redis packs a collection of up to this many elements.
 const PACKED_MAX: u64 = 128;

@@ -1,16 +1,16 @@
-//! Publish and subscribe. The [mesh](crate::mesh) carries the messages.
+//! Publish and subscribe. The [mesh](crate::pubsub::mesh) carries the messages.
 
 use bytes::Bytes;
 
 use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
-use crate::glob::Glob;
-use crate::mesh::Subscription;
-use crate::message::{Kind, Message};
-use crate::reply::{Answer, Reply};
-use crate::session::Session;
+use crate::pubsub::mesh::Subscription;
+use crate::pubsub::message::{Kind, Message};
+use crate::resp::glob::Glob;
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::words::lowercase;
 use crate::store::Store;
-use crate::words::lowercase;
+use crate::store::session::Session;
 
 /// Each message's channel is matched against every pattern.
 const CHANNEL_BYTES_MAX: usize = 4 << 10;

@@ -9,8 +9,8 @@ use super::collections::{self, Stretch, number};
 use super::scores;
 use super::sorted_sets::{change, read};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::option_name;
 
 /// What the bounds of a range are.
 #[derive(Clone, Copy, PartialEq)]

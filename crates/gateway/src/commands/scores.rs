@@ -3,8 +3,8 @@
 use types::Scored;
 
 use crate::lua;
-use crate::reply::{Form, Reply};
-use crate::words::up_to_zero;
+use crate::resp::reply::{Form, Reply};
+use crate::resp::words::up_to_zero;
 
 /// A score or a weight. One that a double cannot tell from 0 or from infinity is none.
 pub fn parse(word: &[u8]) -> Option<f64> {

@@ -15,12 +15,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::lua::script_cache::{COMPILED_SOURCE_BYTES, CacheDraft, Digest, Script};
 use crate::lua::{Ending, Flagged, Interpreter, Limits, Run};
-use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::script_cache::{COMPILED_SOURCE_BYTES, CacheDraft, Digest, Script};
-use crate::session::Session;
+use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
+use crate::resp::words::{footprint_bytes, is_flush_mode, lowercase};
 use crate::store::Access;
-use crate::words::{footprint_bytes, is_flush_mode, lowercase};
+use crate::store::session::Session;
 
 pub const TIGHT: Limits = Limits {
     time: Duration::from_millis(1),

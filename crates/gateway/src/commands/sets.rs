@@ -5,8 +5,8 @@ use types::{Page, Result as Typed, Set};
 
 use super::collections::{self, Stretch, bulk_or_nil, bulks, number};
 use crate::draft::Draft;
-use crate::reply::{Answer, Form, Reply};
-use crate::words::parse_integer;
+use crate::resp::reply::{Answer, Form, Reply};
+use crate::resp::words::parse_integer;
 
 /// Redis lists a set of up to this many integers in their order, and programs have come to rely on that.
 pub const SORTED_INTEGERS_MAX: u64 = 512;

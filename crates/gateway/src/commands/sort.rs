@@ -7,8 +7,8 @@ use types::{End, List, Order, Set, SortedSet, Type};
 use super::collections::{self, bulk_or_nil};
 use super::{hashes, scores};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::{WORD_OVERHEAD_BYTES, option_name, up_to_zero};
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::{WORD_OVERHEAD_BYTES, option_name, up_to_zero};
 
 /// A pattern of BY or GET that has a star: `before*after`, or `before*after->field`.
 #[derive(Clone, Copy)]

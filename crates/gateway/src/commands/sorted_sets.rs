@@ -7,8 +7,8 @@ use types::{Order, Result as Typed, SortedSet};
 use super::collections::{self, bulk_or_nil, number};
 use super::scores;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, quoted};
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, Reply, quoted};
+use crate::resp::words::{lowercase, option_name};
 
 pub fn read<T>(draft: &mut Draft, key: &[u8], call: impl FnOnce(&SortedSet) -> Typed<T>) -> Result<T, Reply> {
     collections::read(draft, key, |collection| call(&SortedSet::open(collection)?))

@@ -17,7 +17,7 @@ use types::{Collection, Order, Result as Typed};
 
 use super::collections::{self, Stretch, bulks, stop};
 use crate::draft::Draft;
-use crate::reply::{Form, Reply, integer};
+use crate::resp::reply::{Form, Reply, integer};
 
 const NO_KEY: Reply = Reply::fixed_error("ERR no such key");
 

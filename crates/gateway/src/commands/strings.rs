@@ -8,8 +8,8 @@ use super::conditions::Comparison;
 use super::expiry::{Clock, set_deadline};
 use super::floats::Float;
 use crate::draft::{Draft, Value};
-use crate::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
+use crate::resp::words::{lowercase, option_name};
 
 pub const TOO_LONG: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::reply::{Reply, quoted};
+use crate::resp::reply::{Reply, quoted};
 
 pub fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply {
     if let Some(name) = known.iter().find(|name| subcommand.eq_ignore_ascii_case(name.as_bytes())) {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::reply::{Reply, quoted};
-use crate::words::{lowercase, up_to_zero};
+use crate::resp::reply::{Reply, quoted};
+use crate::resp::words::{lowercase, up_to_zero};
 
 /// Commands that one may try, and what to do instead.
 const ADVICE: [(&str, &str); 5] = [

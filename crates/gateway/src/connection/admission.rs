@@ -1,4 +1,4 @@
-//! How a connection passes its thread's [gate](crate::gate).
+//! How a connection passes its thread's [gate](crate::limits::gate).
 //!
 //! Until it has a place it parses one command at a time, so those who wait cost little. What has waited for half the
 //! timeout is refused. A pipeline that has begun takes turns with the others, and is never refused here.
@@ -11,12 +11,12 @@ use fabric::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
-use crate::budget::RESERVE_BYTES;
-use crate::gate::Ticket;
-use crate::intake::Replies;
-use crate::pipeline::OVERLOADED;
+use crate::connection::intake::Replies;
+use crate::execute::pipeline::OVERLOADED;
+use crate::limits::budget::RESERVE_BYTES;
+use crate::limits::gate::Ticket;
+use crate::limits::task::until;
 use crate::store::Store;
-use crate::task::until;
 
 /// After this long a pipeline lets somebody else have its place.
 const STAY_MAX: Duration = Duration::from_millis(100);

@@ -1,14 +1,14 @@
-//! What becomes of a turn's replies: they are counted, and worded for the client's [library](crate::library).
+//! What becomes of a turn's replies: they are counted, and worded for the client's [library](crate::patience::library).
 
 use fabric::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
-use crate::activity::Finished;
 use crate::cluster::CLUSTER_DOWN;
-use crate::pipeline::Done;
-use crate::reply::Reply;
-use crate::session::Muting;
+use crate::execute::pipeline::Done;
+use crate::resp::reply::Reply;
+use crate::stats::activity::Finished;
+use crate::store::session::Muting;
 use crate::store::{Access, Store};
 
 pub struct Turn {

@@ -15,11 +15,11 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
-use crate::backlog::Refused;
-use crate::caller::Caller;
-use crate::intake::{ONE_PIECE_BYTES, QUIET_TIME};
-use crate::library::Library;
-use crate::parting::Close;
+use crate::connection::intake::{ONE_PIECE_BYTES, QUIET_TIME};
+use crate::limits::backlog::Refused;
+use crate::patience::caller::Caller;
+use crate::patience::library::Library;
+use crate::patience::parting::Close;
 use crate::shared::{Departure, WORK_AFTER_STOP_MAX};
 use crate::store::Store;
 use crate::worker::Worker;

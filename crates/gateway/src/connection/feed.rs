@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use tokio::io::AsyncWrite;
 
-use crate::mesh::{Gap, Mailbox};
-use crate::output::{Output, WRITE_BYTES};
-use crate::reply::Protocol;
-use crate::session::Session;
+use crate::connection::output::{Output, WRITE_BYTES};
+use crate::pubsub::mesh::{Gap, Mailbox};
+use crate::resp::reply::Protocol;
 use crate::store::Access;
+use crate::store::session::Session;
 use crate::worker::Worker;
 
 /// A session's mailbox, if it has one.

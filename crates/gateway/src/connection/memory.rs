@@ -1,4 +1,4 @@
-//! How a connection keeps to its thread's [budget](crate::budget).
+//! How a connection keeps to its thread's [budget](crate::limits::budget).
 
 use std::io;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
-use crate::budget::{Holdings, RESERVE_BYTES};
+use crate::limits::budget::{Holdings, RESERVE_BYTES};
 use crate::store::{Access, Store};
 
 /// A client that has taken none of its replies for this long is **deaf**. If others need its memory, its large replies

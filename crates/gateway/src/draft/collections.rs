@@ -8,7 +8,7 @@ use client::{Start, Stop, ValueKind};
 use tree::{Root, Source as Nodes};
 
 use super::{Change, Contents, Draft, KeyState, Source};
-use crate::reply::Reply;
+use crate::resp::reply::Reply;
 
 impl From<Reply> for Stop<Reply> {
     fn from(reply: Reply) -> Stop<Reply> {

@@ -6,7 +6,7 @@ use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 use super::{Change, Draft};
-use crate::message::{Life, LifeChange, Message};
+use crate::pubsub::message::{Life, LifeChange, Message};
 
 /// It travels with the output of its run. So that of a run which is thrown away is never told.
 pub struct News {

@@ -9,7 +9,7 @@ use mlua::chunk::ChunkMode;
 use mlua::{Lua, LuaOptions, StdLib};
 
 use super::flags::Flagged;
-use crate::script_cache::{BYTECODE_FACTOR_MAX, COMPILED_SOURCE_BYTES, Script};
+use crate::lua::script_cache::{BYTECODE_FACTOR_MAX, COMPILED_SOURCE_BYTES, Script};
 
 /// A script that finds no place asks again at its next run.
 const WAITING_MAX: usize = 64;

@@ -1,6 +1,6 @@
 //! A script's first line, if that is like `#!lua flags=no-writes,allow-stale`.
 
-use crate::reply::{Reply, quoted};
+use crate::resp::reply::{Reply, quoted};
 
 /// These say where and when Redis may run a script. A gateway runs any script on any keys, and is never stale.
 const IDLE_FLAGS: [&[u8]; 4] = [b"allow-oom", b"allow-stale", b"no-cluster", b"allow-cross-slot-keys"];

@@ -11,6 +11,7 @@ mod libraries;
 mod numbers;
 mod packing;
 mod patterns;
+pub(crate) mod script_cache;
 mod values;
 mod watch;
 
@@ -28,9 +29,9 @@ pub use self::compiler::start as start_compiler;
 pub use self::flags::Flagged;
 pub use self::numbers::double;
 use self::patterns::Search;
+use self::script_cache::{Digest, Script};
 use self::watch::{SMALL_RUN_BYTES, Watch, processor_time, stop};
-use crate::reply::{Protocol, Reply};
-use crate::script_cache::{Digest, Script};
+use crate::resp::reply::{Protocol, Reply};
 
 /// A script that calls `string.gsub` from within `string.gsub`, as deep as Lua allows, takes about 2 MiB.
 pub const STACK_BYTES: usize = 16 << 20;

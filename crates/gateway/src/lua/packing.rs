@@ -6,7 +6,7 @@
 use mlua::{Lua, LuaString, Table, Value};
 
 use super::watch::stop;
-use crate::words::up_to_zero;
+use crate::resp::words::up_to_zero;
 
 const INTEGER_BYTES_MAX: usize = 32;
 /// What one letter of a format costs. A byte that is read or written costs 1.

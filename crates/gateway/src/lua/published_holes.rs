@@ -177,7 +177,7 @@ fn cve_2025_46819_needs_a_longer_script_than_is_compiled() {
     const { assert!(SOURCE_BYTES_MAX < 1 << 29) };
     let interpreter = Interpreter::new(Limits { memory_bytes: 1 << 30, ..WIDE });
     let bracket = |signs: usize| run(&interpreter, &format!("return [{0}[text]{0}]", "=".repeat(signs)), &[]);
-    let longest = bracket(crate::request::REQUEST_BYTES_MAX);
+    let longest = bracket(crate::resp::request::REQUEST_BYTES_MAX);
     assert!(matches!(longest, Ending::Returned(reply) if reply == Reply::bulk("text")));
     assert!(matches!(bracket(SOURCE_BYTES_MAX / 2), Ending::Stopped));
 }

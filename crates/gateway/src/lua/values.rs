@@ -8,8 +8,8 @@ use mlua::{IntoLua, Lua, Table, Value};
 
 use super::numbers;
 use super::watch::Watch;
-use crate::reply::{Protocol, Reply};
-use crate::words::up_to_zero;
+use crate::resp::reply::{Protocol, Reply};
+use crate::resp::words::up_to_zero;
 
 /// Encoding and dropping a reply are recursive.
 const DEPTH_MAX: usize = 64;

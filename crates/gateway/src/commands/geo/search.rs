@@ -7,8 +7,8 @@ use super::globe::{Area, Place};
 use super::{coordinates, length, metres_in, place, places, real};
 use crate::commands::{collections, sorted_sets};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer, quoted};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer, quoted};
+use crate::resp::words::option_name;
 
 /// A search that may end early reads at least so many members at a time.
 const PAGE_MEMBERS_MIN: u64 = 256;

@@ -7,8 +7,8 @@ use types::stream::{Claim, Id, Stream, Sweep};
 use super::groups::require_group;
 use super::{change, entry, ids};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, quoted};
-use crate::words::{option_name, parse_integer, up_to_zero};
+use crate::resp::reply::{Answer, Reply, quoted};
+use crate::resp::words::{option_name, parse_integer, up_to_zero};
 
 const USUAL_COUNT: u64 = 100;
 

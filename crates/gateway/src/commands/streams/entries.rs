@@ -8,8 +8,8 @@ use super::groups::has_group;
 use super::{NO_KEY, change, floored, history, ids, list, or_all, read};
 use crate::commands::collections::{at_least, number};
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::option_name;
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::option_name;
 
 fn not_negative(word: &[u8], error: &'static str) -> Result<u64, Reply> {
     integer(word)?.try_into().map_err(|_| Reply::fixed_error(error))

@@ -7,8 +7,8 @@ use super::{change, floored, history, ids, read};
 use crate::commands::collections::number;
 use crate::commands::subcommand::check_subcommand;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer, quoted};
-use crate::words::{lowercase, option_name, up_to_zero};
+use crate::resp::reply::{Answer, Reply, integer, quoted};
+use crate::resp::words::{lowercase, option_name, up_to_zero};
 
 pub fn no_group(key: &[u8], group: &[u8], suffix: &str) -> Reply {
     let [key, group] = [key, group].map(up_to_zero).map(quoted);

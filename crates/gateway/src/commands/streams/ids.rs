@@ -4,8 +4,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use types::stream::{Id, NewId};
 
-use crate::reply::Reply;
-use crate::words::up_to_zero;
+use crate::resp::reply::Reply;
+use crate::resp::words::up_to_zero;
 
 const INVALID: Reply = Reply::fixed_error("ERR Invalid stream ID specified as stream command argument");
 const BYTES_MAX: usize = 127;

@@ -9,8 +9,8 @@ use super::{NO_KEY, entries, history, ids, or_all, read};
 use crate::commands::collections::number;
 use crate::commands::subcommand::check_subcommand;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply, integer};
-use crate::words::{lowercase, option_name};
+use crate::resp::reply::{Answer, Reply, integer};
+use crate::resp::words::{lowercase, option_name};
 
 const USUAL_COUNT: u64 = 10;
 /// With its default settings, Redis keeps so many entries under one key of its radix tree.

@@ -12,8 +12,8 @@ use super::groups::no_group;
 use super::{change, entries, entry, floored, history, ids, list, or_all, read};
 use crate::commands::blocking::Wait;
 use crate::draft::Draft;
-use crate::reply::{Answer, Reply};
-use crate::words::{option_name, parse_integer};
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::words::{option_name, parse_integer};
 
 /// The keys, and the word that says where to read each. Neither, if the command is malformed.
 pub fn keys_and_places(words: &[Bytes]) -> (&[Bytes], &[Bytes]) {
