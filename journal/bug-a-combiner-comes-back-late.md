@@ -7,7 +7,7 @@ Another server had been cut off from 40 ms after that call began, until about 1.
 The combiner came back after its patience had run out, and said that it had not applied it. By then no time was left for another try. Had it stayed out, the call would have ended unknown, which the promises allow.
 An independent run of the tests on an idle machine met the same in `a_box_is_added_and_drained_amid_other_faults`, 2 times in 8, with a frozen server.
 
-**Fix.** A claim alone no longer allows a swap (`client/src/hold.rs`). For each attempt the combiner swaps a new permit into the post and its stub, beside its read of the record. The permit is the author of that attempt's state, and a note gives its rank.
+**Fix.** A claim alone no longer allows a swap (`client/src/write/hold.rs`). For each attempt the combiner swaps a new permit into the post and its stub, beside its read of the record. The permit is the author of that attempt's state, and a note gives its rank.
 A poster whose word has stood still takes it away. Only the attempt that the word named is then open. The poster moves the bucket past that rank, and reads from its history or the vouchers whose state won (`doubt::fate_by_holder`, which the model runs).
 If it was the permit's, a draft of the receipt has the sum. Otherwise the poster makes the increment itself. If nothing tells, it waits as before.
 

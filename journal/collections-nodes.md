@@ -5,7 +5,7 @@ The figures and trials here are of commit d7466306, or of the way to it, unless 
 **Problem.** [The tree](collections-tree.md) has no I/O. Somebody must store its nodes, fetch them for commands that cannot wait, and free them, while any server may die and
 any key may be overwritten, renamed or expire. A string must pay nothing for that.
 
-**Chosen:** a [layer in `client`](../crates/client/src/collections.rs), inside `Server::update`. ARCHITECTURE.md has the protocol.
+**Chosen:** a [layer in `client`](../crates/client/src/collections/mod.rs), inside `Server::update`. ARCHITECTURE.md has the protocol.
 
 ## Choices that were argued, not measured
 

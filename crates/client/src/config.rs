@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use replica::Timing;
 
-use crate::node_cache::NodeCache;
 use crate::types::TAG_KEYS_MAX;
+use crate::update::node_cache::NodeCache;
 
 /// The settings of a [`Client`](crate::Client) or [`Server`](crate::Server). No setting here can make an
 /// answer wrong.

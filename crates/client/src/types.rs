@@ -27,7 +27,7 @@ pub const CALL_KEYS_MAX: usize = 2 * TAG_KEYS_MAX;
 /// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Item {
-    /// The bytes that were stored, if it is a string. Read any other kind by the calls of [`typed`](crate::typed).
+    /// The bytes that were stored, if it is a string. Read any other kind by the calls of [`typed`](crate::api::typed).
     pub value: Bytes,
     /// Names this write of the key, for [`Condition::At`].
     pub version: Version,
@@ -83,7 +83,7 @@ impl Found {
         Found::Absent(rank)
     }
 
-    /// What callers see of what was found under an [outlying](crate::outlying) name.
+    /// What callers see of what was found under an [outlying](crate::intents::outlying) name.
     pub(crate) fn outlying(self, lift: Lift) -> Found {
         match self {
             Found::Present(item, rank) => {

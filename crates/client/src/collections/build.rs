@@ -12,12 +12,12 @@ use tree::{Builder, JobId, NewNodes};
 
 use super::hidden::{Hidden, NODES_AT_ONCE, Part};
 use super::{call, tether};
-use crate::collection::{Collection, Site};
 use crate::curfew::Curfew;
-use crate::desk::{Desk, from_tree};
 use crate::error::Error;
 use crate::shared::Shared;
 use crate::transaction::Reading;
+use crate::update::collection::{Collection, Site};
+use crate::update::desk::{Desk, from_tree};
 use crate::update::{LAPSED, Needs, Update};
 
 /// A build that stores no node for this many timeouts is taken for dead.

@@ -18,18 +18,18 @@ use tree::Miss;
 
 use super::hidden::{GONE, Hidden, Shelf};
 use super::{chores, steward, tether};
-use crate::call::Origin;
-use crate::collection::Collection;
-use crate::desk::{Desk, Setback};
 use crate::error::Error;
-use crate::meet::Errand;
-use crate::once::Terms;
+use crate::intents::meet::Errand;
+use crate::intents::submit;
 use crate::recall::Recall;
 use crate::shared::Shared;
-use crate::submit;
 use crate::transaction::{self, Reading};
 use crate::types::CALL_KEYS_MAX;
+use crate::update::collection::Collection;
+use crate::update::desk::{Desk, Setback};
 use crate::update::{LAPSED, MOVED, Needs, Sequel, Update};
+use crate::write::call::Origin;
+use crate::write::once::Terms;
 
 /// A call gives way to the server that runs the jobs until so many of its runs have been void.
 const VOID_RUNS_BORNE: u32 = 2;

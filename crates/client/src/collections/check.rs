@@ -10,10 +10,10 @@ use tree::Checker;
 
 use super::chores::Outline;
 use super::hidden::{GONE, Hidden, NODES_AT_ONCE, Part, Shelf};
-use crate::collection::Collection;
-use crate::desk::from_tree;
 use crate::error::Error;
 use crate::shared::Shared;
+use crate::update::collection::Collection;
+use crate::update::desk::from_tree;
 
 /// For each collection in the bucket, its key, and how many hidden keys it has if it is sound.
 pub async fn bucket(shared: &Rc<Shared>, bucket: Bucket) -> Result<Vec<(Bytes, Result<u64, Error>)>, Error> {

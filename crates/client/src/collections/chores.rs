@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tree::{Job, NodeId, Outcome, Source};
 
 use super::hidden::{GONE, Hidden, NODES_AT_ONCE, Part, Shelf};
-use crate::collection::{Collection, Site, Sites};
-use crate::desk::from_tree;
 use crate::error::Error;
+use crate::update::collection::{Collection, Site, Sites};
+use crate::update::desk::from_tree;
 
 /// Dead nodes stay this long, which spares the calls that have just read an older root a second try.
 const LINGER: Duration = Duration::from_millis(300);

@@ -19,16 +19,18 @@ use replica::register::Asker;
 use replica::{Retry, Step};
 use tree::{Miss, Node, NodeId, Root, Source};
 
-use crate::call::Origin;
-use crate::collection::{Collection, Site, Sizes};
-use crate::desk::{Pins, from_tree};
 use crate::error::Error;
 use crate::guard::Listing;
-use crate::once::Terms;
+use crate::intents::submit;
+use crate::read::get;
+use crate::scan;
 use crate::shared::Shared;
 use crate::types::Item;
+use crate::update::collection::{Collection, Site, Sizes};
+use crate::update::desk::{Pins, from_tree};
 use crate::update::{BLOCKED, Needs, Update, WRONG_KIND};
-use crate::{get, scan, submit};
+use crate::write::call::Origin;
+use crate::write::once::Terms;
 
 /// How many nodes one piece of work reads or writes at once.
 pub const NODES_AT_ONCE: usize = 64;

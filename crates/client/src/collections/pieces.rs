@@ -13,11 +13,11 @@ use bytes::{Buf, BufMut, Bytes};
 
 use super::build::Build;
 use super::hidden::{GONE, READS_TOO_MUCH, Shelf};
-use crate::collection::Collection;
 use crate::curfew::Curfew;
-use crate::desk::Pins;
 use crate::error::Error;
 use crate::shared::Shared;
+use crate::update::collection::Collection;
+use crate::update::desk::Pins;
 
 const FIRST: u8 = 1;
 const LAST: u8 = 2;

@@ -22,11 +22,11 @@ use tree::{Fate, Node};
 use super::hidden::{Hidden, NODES_AT_ONCE, Part, Shelf};
 use super::tether::{self, Owner};
 use super::{chores, steward};
-use crate::collection::{Collection, Site};
-use crate::desk::from_tree;
 use crate::error::Error;
-use crate::meet::Janitor;
+use crate::intents::meet::Janitor;
 use crate::shared::Shared;
+use crate::update::collection::{Collection, Site};
+use crate::update::desk::from_tree;
 
 /// For this long after a dead site was met in a partition, all its hidden keys take the quick lane.
 const RUSH: Duration = Duration::from_secs(2);

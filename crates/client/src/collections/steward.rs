@@ -16,11 +16,11 @@ use tree::{Job, JobId, Listing, Outcome};
 use super::chores::Stored;
 use super::hidden::{GONE, Hidden};
 use super::{chores, tether};
-use crate::collection::{Collection, SITES_MAX, Site, Sites, Sizes};
+use crate::collections::stewards::Office;
 use crate::error::Error;
 use crate::shared::Shared;
-use crate::stewards::Office;
 use crate::update::LAPSED;
+use crate::update::collection::{Collection, SITES_MAX, Site, Sites, Sizes};
 
 const FAILURES_MAX: u32 = 6;
 /// How often a steward looks at another server's job, if a call waits for that, and if none does.

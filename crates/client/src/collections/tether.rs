@@ -21,8 +21,8 @@ use bytes::{Buf, BufMut, Bytes};
 use layout::ValueKind;
 
 use super::hidden::{Hidden, Part};
-use crate::collection::{Collection, Site};
 use crate::error::Error;
+use crate::update::collection::{Collection, Site};
 use crate::update::{Needs, Update};
 
 type Leads = BTreeSet<(u64, Bytes)>;

@@ -15,7 +15,7 @@ use replica::Stamp;
 
 use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
-use crate::meet::{Errand, Place, Seniority};
+use crate::intents::meet::{Errand, Place, Seniority};
 use crate::recall::Recall;
 use crate::types::VALUE_BYTES_MAX;
 use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, MOVED, Needs, PARTED, Update, Wording};

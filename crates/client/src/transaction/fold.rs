@@ -1,4 +1,4 @@
-//! Several members of a hot key's [line](crate::line) in one transaction. To everybody else it is one like any other.
+//! Several members of a hot key's [line](crate::transaction::line) in one transaction. To everybody else it is one like any other.
 //!
 //! It names the keys of them all, and its anchor is on the hot key's boxes, which each member needs anyway. Its change runs
 //! the members one after another, each on its own keys alone, as those before it have left them. So they take effect in
@@ -22,8 +22,8 @@ use bytes::Bytes;
 
 use super::{Coordinator, FEW_TAGS, Run, STALLED, directory_of, sort_into_tags};
 use crate::error::Error;
-use crate::member::{Answer, Member, News, Reading};
 use crate::shared::Shared;
+use crate::transaction::member::{Answer, Member, News, Reading};
 use crate::update::{Directory, Excerpt, KeyChange, Layers, MOVED};
 
 /// The thread's other work has a chance whenever members have run for this long.

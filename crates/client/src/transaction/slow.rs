@@ -12,7 +12,7 @@ use futures::future::{Either, select};
 use super::attempt::{Attempt, Prepared};
 use super::{Coordinator, Reading, Run, began_ms, refresh};
 use crate::error::Error;
-use crate::meet::SLOW_PATIENCE;
+use crate::intents::meet::SLOW_PATIENCE;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::update::{Excerpt, LAPSED, Needs, PARTED, Update};

@@ -1,4 +1,4 @@
-//! One caller's update across tags, from its start to its answer: a first look, the wait in [line](crate::line), and
+//! One caller's update across tags, from its start to its answer: a first look, the wait in [line](crate::transaction::line), and
 //! then a transaction of its own or a [folded](super::fold) one.
 
 use std::any::Any;
@@ -14,9 +14,9 @@ use futures::future::select;
 
 use super::{Coordinator, FirstRun, Run, began_ms, fold};
 use crate::error::Error;
-use crate::member::{Answer, AnyChange, Member, News, Reading};
 use crate::recall::Recall;
 use crate::shared::Shared;
+use crate::transaction::member::{Answer, AnyChange, Member, News, Reading};
 use crate::update::{Excerpt, LAPSED, Update};
 
 /// After this many turns of one line, a break of so many round trips gives other servers a chance.

@@ -12,9 +12,9 @@ use layout::{Entry, Role, ValueKind, Version};
 use tree::{Root, Source};
 
 use super::{PANICKED, Update, assemble};
-use crate::collection::{Collection, Sizes, Stamp};
-use crate::desk::{Desk, Setback, Start, Stock, Stop};
 use crate::error::Error;
+use crate::update::collection::{Collection, Sizes, Stamp};
+use crate::update::desk::{Desk, Setback, Start, Stock, Stop};
 
 /// What a call on a collection ends with if its key holds something else.
 pub const WRONG_KIND: Error = Error::Invalid("the key holds another kind of value");

@@ -1,4 +1,4 @@
-//! What an update has to do with a tag that has outgrown its bucket, and with that tag's [outlying](crate::outlying) keys.
+//! What an update has to do with a tag that has outgrown its bucket, and with that tag's [outlying](crate::intents::outlying) keys.
 
 use std::rc::Rc;
 
@@ -7,7 +7,7 @@ use layout::{Blob, Departures, Entry, Lift, ValueKind, Version, has_overflowed, 
 
 use super::{CROWDED, MOVED, Update};
 use crate::error::Error;
-use crate::large_tags::{Naming, Overflowed};
+use crate::update::large_tags::{Naming, Overflowed};
 
 impl Update {
     /// Whether one of the call's keys has [left](layout::Geometry::has_left) this bucket.
