@@ -7,7 +7,7 @@
 **Cause.** A segment whose word is damaged may be held by any lease, so meta revoked every server on that box, and so did each `ppool check`. A swap in flight lost its answer, and rivals passed its rank before its author could look.
 A server that could not give a segment back ended its own lease too. The first guess, that a damaged follower leaves no voucher, was wrong.
 
-**Fix.** No lease ends for it (`replica/src/dispute.rs`). Whoever meets such a word marks the segment as disputed. Every lease compares its segments with the table before it acknowledges the next epoch, and after that grace the sweep may free them.
+**Fix.** No lease ends for it (`replica/src/space/dispute.rs`). Whoever meets such a word marks the segment as disputed. Every lease compares its segments with the table before it acknowledges the next epoch, and after that grace the sweep may free them.
 `check` changes nothing. Only a mender that holds segments for a larger index gives its lease up. An older server would not compare, so the wire version is new.
 
 **Rejected.** Keeping the revocation, and telling the write's fate from vouchers. That left a swap which empties its bucket unknown.

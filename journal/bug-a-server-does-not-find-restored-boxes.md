@@ -6,7 +6,7 @@
 
 **Cause.** It asked only the boxes of its own map.
 
-**Fix.** While it has no lease at all, it asks the addresses that it was started with, about once a second ([`outlive.rs`](../crates/replica/src/outlive.rs)). A meta does the same while none of its boxes serves.
+**Fix.** While it has no lease at all, it asks the addresses that it was started with, about once a second ([`outlive.rs`](../crates/replica/src/upkeep/outlive.rs)). A meta does the same while none of its boxes serves.
 A box counts only if its own map gives it an active replica, for one that was drained may still show its last map.
 
 **What is left.** A server that was started with none of the copy's addresses cannot know them.

@@ -19,7 +19,7 @@
 
 A sibling failed too: a new primary forgot that it had ended the old view, and took a late copy, whose author acknowledged (`a_follower_that_forgets_the_end_of_a_view…`).
 
-**Fix.** Nothing rests on the primary's CAS alone any more. See [`twin.rs`](../crates/replica/src/twin.rs).
+**Fix.** Nothing rests on the primary's CAS alone any more. See [`twin.rs`](../crates/replica/src/agreement/twin.rs).
 - **Copies go in order.** The second follower gets only what the first has taken, unless that one is out. That closes 2. If the two differ all the same, the second is believed.
 - **Within a view, a state is made only from one that a follower holds.** A twin that has lost then has no descendants, so no header needs ancestors. That closes 3.
 - **Answers come from what a follower holds.** Whoever has waited for a commit goes on from the follower's state, however far that has got. That closes 4.

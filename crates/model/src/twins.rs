@@ -1,6 +1,6 @@
 //! A model of one bucket in which one replica's slot goes back while steps run, to anything that it has held.
 //!
-//! It runs [`Heard`], with the rules for twins that `replica/src/twin.rs` adds. As in the main model, a step may act on
+//! It runs [`Heard`], with the rules for twins that `replica/src/agreement/twin.rs` adds. As in the main model, a step may act on
 //! any mixture of what the replicas have held, and anybody may copy any state at any time. There is one map, and
 //! nobody quarantines the faulty replica: a step may leave it out or use it, as it likes. No state is folded.
 

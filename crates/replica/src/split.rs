@@ -10,10 +10,10 @@ use layout::{Bucket, Entry, Fingerprint, Role, State, Summary, Tier, WriteId};
 use protocol::clock::Stamp;
 use protocol::{Frozen, Rank, Taken, View};
 
-use crate::lease::Lease;
-use crate::secure::secure_read;
+use crate::agreement::secure::secure_read;
+use crate::agreement::write::{advance, look, plan, reach};
+use crate::node::lease::Lease;
 use crate::step::{Blobs, Fault, Step};
-use crate::write::{advance, look, plan, reach};
 
 /// Calls wait for a split, so a round moves as much as there is sure to be room for, up to this.
 const ROUND_BYTES_MAX: u64 = 1 << 20;

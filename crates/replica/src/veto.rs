@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use layout::{RulingWord, WorkBoard};
 use protocol::{Generation, Group, Replica, ReplicaSet, Ruling};
 
-use crate::secured::secure_boxes;
+use crate::agreement::secured::secure_boxes;
 use crate::step::{Fault, Step};
 
 /// Asks for `wanted` on the present pass of the step's partition. Returns that pass, or `None` if nothing moves or some

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use protocol::{Heard, Rank, Read, Replica, View};
 
 use super::Committed;
-use crate::commit::{confirm_on_second, is_disputed, straggler};
-use crate::commit_note::is_noted;
+use crate::agreement::commit::{confirm_on_second, is_disputed, straggler};
+use crate::agreement::commit_note::is_noted;
+use crate::agreement::twin::{self, Identity};
+use crate::agreement::write::{self, Plan};
 use crate::step::{Fault, Record, Step};
-use crate::twin::{self, Identity};
-use crate::write::{self, Plan};
 
 /// Whether the write that made the latest state must be [settled](settle) before anybody builds on it.
 #[inline]

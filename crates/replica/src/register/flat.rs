@@ -19,9 +19,9 @@ use protocol::{Answer, Group, Heard, Replica};
 pub use self::sequel::Sequel;
 pub use self::write::{FlatWrite, Raced};
 use super::{Asker, Committed, known_committed};
-use crate::cut;
-use crate::lease::Lease;
+use crate::node::lease::Lease;
 use crate::node::{Era, Node};
+use crate::step::cut;
 
 /// A get leaves a write that is under way to a step once it has looked this often,
 const LOOKS_MAX: usize = 6;

@@ -2,8 +2,8 @@
 
 use protocol::{Heard, Lack, ReplicaSet};
 
-use crate::commit_note;
-use crate::hear::Slots;
+use crate::agreement::commit_note;
+use crate::agreement::hear::Slots;
 use crate::step::{Fault, Step};
 
 /// Whether a get would be refused, although every replica in the step's reach answers. Only if it `reads_values` does it

@@ -6,10 +6,10 @@ use layout::{Bucket, Summary};
 use protocol::{Evidence, Group, Heard, Rank, Read, Replica, View, Vote};
 
 use super::{Asker, Committed};
-use crate::commit::straggler;
-use crate::evidence;
+use crate::agreement::commit::straggler;
+use crate::agreement::evidence;
+use crate::agreement::secure::is_secure;
 use crate::node::Era;
-use crate::secure::is_secure;
 use crate::step::Step;
 
 /// The latest state, if a call may answer from it with no more ado, and the replica to read it from.

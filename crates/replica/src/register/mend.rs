@@ -4,9 +4,11 @@ use layout::{State, Tier};
 use protocol::{Answer, Heard, Rank, Read, ReplicaSet, View};
 
 use super::false_notes;
-use crate::secured::holders_if_scarce;
+use crate::agreement::secured::holders_if_scarce;
+use crate::agreement::{commit_note, secure, twin, write};
+use crate::recover;
+use crate::step::note_word;
 use crate::step::{Fault, Step};
-use crate::{commit_note, note_word, recover, secure, twin, write};
 
 /// Commits the latest state, and raises those of `replicas` that lag.
 pub async fn raise(step: &Step, replicas: ReplicaSet, tier: Tier) -> Result<(), Fault> {

@@ -4,9 +4,9 @@ use layout::{State, Tier};
 use protocol::View;
 
 use super::{Committed, InDoubt};
-use crate::secured::commit_securely;
+use crate::agreement::secured::commit_securely;
+use crate::agreement::write::{self, Plan, Prepared, Proposal};
 use crate::step::{Fault, Step};
-use crate::write::{self, Plan, Prepared, Proposal};
 
 /// How to make the state after the latest that the step has heard of.
 #[inline]

@@ -4,11 +4,11 @@ use layout::State;
 use protocol::{Heard, Rank, Read};
 
 use super::{Committed, Hints};
-use crate::commit::{await_author, await_second, is_disputed, settle, straggler};
-use crate::commit_note::is_noted;
-use crate::secure::is_secure;
+use crate::agreement::commit::{await_author, await_second, is_disputed, settle, straggler};
+use crate::agreement::commit_note::is_noted;
+use crate::agreement::secure::is_secure;
+use crate::agreement::write::{look, reach};
 use crate::step::{Fault, Step};
-use crate::write::{look, reach};
 
 /// A state that is no older than any that was committed when the step began. The call has lost `races` so far.
 ///

@@ -5,12 +5,12 @@ pub(super) mod inquest;
 use layout::State;
 use protocol::{Fate, Floor, Rank};
 
+use crate::agreement::secure;
+use crate::agreement::twin::{self, Identity};
+use crate::agreement::write::{Proposal, reach};
 use crate::context::Context;
 use crate::retry::Retry;
-use crate::secure;
 use crate::step::{Fault, Step};
-use crate::twin::{self, Identity};
-use crate::write::{Proposal, reach};
 
 /// A write that may or may not have happened. It must not be made again until it is [resolved](resolve).
 #[must_use]

@@ -4,15 +4,15 @@ use std::rc::Rc;
 
 use layout::Tier;
 
-use crate::inherit::Legacy;
+use crate::agreement::twin::{self, Inquiry};
+use crate::agreement::write::Proposal;
 use crate::node::Era;
 use crate::register::propose::{Outcome, Won, outcome_of};
 use crate::register::resolve::InDoubt;
 use crate::retry::Retry;
 use crate::step::Step;
-use crate::swap::Swap;
-use crate::twin::{self, Inquiry};
-use crate::write::Proposal;
+use crate::step::inherit::Legacy;
+use crate::step::swap::Swap;
 
 /// A copy that has been sent.
 pub(super) struct Copying {

@@ -7,16 +7,16 @@ use smallvec::SmallVec;
 
 use super::Flat;
 use super::sequel::{Copying, Sequel};
-use crate::claim::Claims;
-use crate::cut;
-use crate::heap::Demand;
-use crate::inherit::Legacy;
-use crate::place::{Staging, room_for_swap};
+use crate::agreement::twin::{Identity, Inquiry};
+use crate::agreement::write::Proposal;
+use crate::node::heap::Demand;
 use crate::space::Earmark;
 use crate::step::Blobs;
-use crate::swap::Swap;
-use crate::twin::{Identity, Inquiry};
-use crate::write::Proposal;
+use crate::step::claim::Claims;
+use crate::step::cut;
+use crate::step::inherit::Legacy;
+use crate::step::place::{Staging, room_for_swap};
+use crate::step::swap::Swap;
 
 /// It reads no more than this of a record, or of a value.
 const READ_BYTES_MAX: usize = 8 << 10;
@@ -157,7 +157,7 @@ impl<'a> FlatWrite<'_, 'a> {
         Some(())
     }
 
-    /// Whether the records that have been read are all of one state, and so of no [twins](crate::twin).
+    /// Whether the records that have been read are all of one state, and so of no [twins](crate::agreement::twin).
     #[inline]
     fn are_alike(&self) -> bool {
         let mut marks = self.headers.iter().flatten().map(|it| (it.state.mark(), it.state.entries.len()));
@@ -259,7 +259,7 @@ impl<'a> FlatWrite<'_, 'a> {
         primary.and(Some([first?, second?].into()))
     }
 
-    /// Copies a state that is durable on its primary to the followers, in [order](crate::twin). If that fails, `copying` has the
+    /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
     /// copy that has not ended well.
     async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
         let [_, first, second] = self.order;

@@ -4,9 +4,10 @@ use layout::State;
 use protocol::{Fate, Mark, doubt};
 
 use super::{reach_on_second, secure};
+use crate::agreement::twin;
 use crate::retry::{Error, Retry};
+use crate::step::voucher;
 use crate::step::{Fault, Step};
-use crate::{twin, voucher};
 
 /// Fixes the fate of `attempt`, and tells it. One that is [`Fate::Applied`] may be acknowledged at once.
 pub async fn inquest(mut retry: Retry, attempt: Mark) -> Result<Fate, Error> {
