@@ -9,7 +9,7 @@ And a rack that had been out for longer than `--rebuild-after` was of no use whe
 Its box's neighbour and one that had missed the write were then a majority. Without a whole rack, two of the three were in one other rack.
 
 **Fix.** The racks alone decide the shape of a list: its length, whether it is spread, and how many witnesses are outside the box's own rack. Who is gone decides only which boxes fill that shape.
-Five become three only if those three live, keep the rest of the shape, and outlast more losses. The invariant stands atop [`lists.rs`](../crates/mender/src/lists.rs).
+Five become three only if those three live, keep the rest of the shape, and outlast more losses. The invariant stands atop [`lists.rs`](../crates/mender/src/plan/lists.rs).
 `status` judges the lists that the pool will really have, with their dead.
 
 **Not chosen,** and not built:

@@ -26,7 +26,7 @@ Terms from the clock would keep an abandoned map from winning, but a clock that 
 
 Its notes were above the notches of the restored disks, so those counted as old. And its map won the next election, and disowned them all.
 
-The mender now erases such notes on a disowned disk. An election passes over a map that disowns a majority which has not restarted since it was labelled ([`disowned.rs`](../crates/mender/src/disowned.rs)). The disk is then formatted like any old one.
+The mender now erases such notes on a disowned disk. An election passes over a map that disowns a majority which has not restarted since it was labelled ([`disowned.rs`](../crates/mender/src/boxes/disowned.rs)). The disk is then formatted like any old one.
 
 ## Where boots do not tell
 

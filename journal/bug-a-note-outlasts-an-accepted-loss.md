@@ -6,7 +6,7 @@
 
 **Cause.** The note showed a loss, and nothing showed that it had been accepted.
 
-**Fix.** Once a fork is fenced, and before the trusted replica is believed, the leader erases the notes that are ahead of both slots ([`write_off.rs`](../crates/mender/src/write_off.rs)).
+**Fix.** Once a fork is fenced, and before the trusted replica is believed, the leader erases the notes that are ahead of both slots ([`write_off.rs`](../crates/mender/src/rejoin/write_off.rs)).
 
 **Wrong guess.** The case was foreseen, and taken for rare. But every get leaves such a note while a holder is out.
 

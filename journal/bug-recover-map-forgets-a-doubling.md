@@ -5,7 +5,7 @@
 **Cause.** The new map had the old levels, so calls went to the parents, which had dropped those keys.
 
 **Fix.** The first two replicas of each partition are searched for children that were written, by `recover-map` or, if their box comes back later, before it is let in.
-The partition then gets that level, as still splitting. `mender/src/forgotten.rs` has the argument.
+The partition then gets that level, as still splitting. `mender/src/boxes/forgotten.rs` has the argument.
 
 **Test.** `a_recovered_map_finds_the_keys_that_a_forgotten_doubling_has_moved`, `a_forgotten_doubling_is_found_on_boxes_that_come_back_later`.
 
@@ -49,7 +49,7 @@ Damage that hides the announcement is [dealt with below](#what-was-not-seen-was-
 **Cause.** Only the map told a finished move from an abandoned one, and which position it was for.
 
 **Fix.** When a move has ended, the mender writes a *deed* for the new array: its position, and the generation. `recover-map`, and later the mender that lets a box in, gives each position to the
-array with the latest deed from a forgotten generation. It counts as a replica that has restarted. `mender/src/deeds.rs` has the rules.
+array with the latest deed from a forgotten generation. It counts as a replica that has restarted. `mender/src/boxes/deeds.rs` has the rules.
 
 **Test.** `a_recovered_map_finds_the_replicas_that_forgotten_maps_have_moved`, `forgotten_moves_are_found_on_boxes_that_come_back_later`,
 `a_recovered_map_serves_nothing_from_replicas_that_were_left_behind`, `a_map_is_not_recovered_behind_the_back_of_a_box_that_forgotten_maps_have_added`.

@@ -27,7 +27,7 @@ The first version leapt in the map that also let the boxes in. They had been jud
 The first version kept the box out if that left some partition with none in reach. With two of five boxes down, the command then failed as before, and no tool could use what had been spared.
 Letting it in there [erased keys](bug-two-trusted-disks-erase-keys.md), so it is kept out again.
 
-A disk from before a doubling is first compared with the one replica that serves, slot by slot (`mender/src/surpass.rs`). It is let in if that one has, for each of the disk's keys, a later state of the key's bucket,
+A disk from before a doubling is first compared with the one replica that serves, slot by slot (`mender/src/election/surpass.rs`). It is let in if that one has, for each of the disk's keys, a later state of the key's bucket,
 or the key itself in a parent that will be split again. That reads the slots of both once. Otherwise it stays out, and the mender's log says so: to merge the two would take a doubling of a closed box.
 
 `status` also advised the command where too few labels were left for any election. It now names only `recover-map` there.

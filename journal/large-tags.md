@@ -44,7 +44,7 @@ After a restore that undoes the overflow, all writes of the key's own bucket cou
 A salvage can lose a flag, and with it the way to keys whose buckets are sound. At first the command walked the partition afterwards, and flagged again. Until then, or for good if it was
 interrupted, those keys read as absent. And if a tag had no outlying key just then, a server that remembered the flag went on writing where no other looked.
 
-So the mender begins a new timeline, walks the partition, and puts the flags in the very state that it salvages ([`outliers.rs`](../crates/mender/src/outliers.rs)). Other requests to it wait for that walk.
+So the mender begins a new timeline, walks the partition, and puts the flags in the very state that it salvages ([`outliers.rs`](../crates/mender/src/repair/outliers.rs)). Other requests to it wait for that walk.
 Such a flag is empty. The next look gives all keys a lift from the salvaged seq, so their versions rise with no write, like those of any salvaged key.
 
 One flag for all tags of the bucket would need no walk. It would slow them for good, a split would have to copy it, and a former value that survives would still hide the present one.

@@ -1,85 +1,34 @@
 //! The mender: a compute-side worker that is never on the path of a get or a put.
 //!
-//! One mender leads for a **term**, which begins with an election on the boxes' labels (`council`, `canvass`, `examine`, `session`).
+//! One mender leads for a **term**, which begins with an election on the boxes' labels (`election`, `boxes`).
 //! It then runs these duties side by side, until it loses its majority:
 //!
 //! | module | duty |
 //! |---|---|
-//! | `admit`, `vet`, `surpass`, `forgotten` | finds boxes that are back, and lets them in |
-//! | `tick`, `lists` | turns each notch's page, keeps its notes, and chooses its witnesses |
-//! | `activate` | fences old generations, and activates replicas |
-//! | `slow`, `pace` | finds a third box that is too slow to wait for |
-//! | `tally` | gathers the proofs of the workers, and reports on their progress |
-//! | `relocate`, `placement` | starts and abandons moves, which also rebuild lost replicas, and changes the voters |
-//! | `refound` | gives a second replica to a partition that an operator has left with fewer |
-//! | `grow`, `widen` | doubles the index when it gets crowded |
-//! | `stand_in` | sweeps a box whose reserves run out while meta is down |
-//! | `requests`, `salvage` | does what operators ask |
+//! | `rejoin` | finds boxes that are back, lets them in, fences old generations and activates replicas |
+//! | `membership` | starts and ends moves, which also rebuild lost replicas, chooses voters and witnesses, and takes operators' requests |
+//! | `growth` | doubles the index when it gets crowded |
+//! | `repair` | salvages what is lost, and sweeps a box whose reserves run out while meta is down |
 //!
-//! Leading or not, each of its threads is a **worker**. The workers of all menders share these jobs:
-//!
-//! | module | job |
-//! |---|---|
-//! | `worker`, `tasks`, `catch_up`, `window` | takes restarted and new replicas through their buckets |
-//! | `bear` | splits buckets while the index doubles |
-//! | `patrol`, `scrub` | finds and repairs damage, and raises replicas that lag |
-//! | `patrol`, `reap` | deletes keys that have expired |
+//! Leading or not, each of its threads is a **worker**. The workers of all menders share the jobs in `worker`: they take restarted and
+//! new replicas through their buckets, split buckets, repair damage and delete keys that have expired. `plan` says what is due.
 //!
 //! They share the operator's `cap`. The mender changes a bucket only through the steps of the `replica` crate, as a server does.
 
-mod abandoned;
-mod absence;
-mod activate;
 pub mod admin;
-mod admit;
-mod bear;
-mod canvass;
-mod cap;
+mod boxes;
 pub mod catalog;
-mod catch_up;
 mod config;
-mod council;
-mod deeds;
-mod disowned;
-mod examine;
-mod forgotten;
-mod grow;
-mod handover;
+mod election;
+mod growth;
 mod jobs;
-mod kit;
-mod leader;
-mod lists;
-mod memory;
-mod missed;
-mod outliers;
-mod pace;
-mod patrol;
-mod placement;
-mod reap;
-mod refill;
-mod refound;
-mod relocate;
-mod requests;
-mod salvage;
-mod scrub;
-mod search;
-mod session;
+mod membership;
+mod plan;
+mod rejoin;
+mod repair;
 mod setback;
-mod slow;
-mod spare_slots;
-mod stand_in;
-mod surpass;
-mod tally;
-mod tasks;
-mod third_notes;
-mod tick;
-mod vet;
 mod wall;
-mod widen;
-mod window;
 mod worker;
-mod wreck;
-mod write_off;
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -90,13 +39,13 @@ use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use layout::Term;
 
+use crate::boxes::session::Identity;
 pub use crate::catalog::Catalog;
 pub use crate::config::{Config, Report};
-use crate::council::{Council, Latecomers};
-use crate::leader::Leader;
-pub use crate::lists::witness_boxes_needed;
-use crate::memory::Memory;
-use crate::session::Identity;
+use crate::election::council::{Council, Latecomers};
+use crate::election::leader::Leader;
+use crate::election::memory::Memory;
+pub use crate::plan::lists::witness_boxes_needed;
 use crate::setback::Setback;
 pub use crate::worker::Crew;
 use crate::worker::Worker;
@@ -217,13 +166,13 @@ impl Mender {
     async fn lead(&self, latecomers: &Latecomers) -> Result<Infallible, Setback> {
         self.memory.seeds.replace(self.worker.addresses());
         let council = Council::elect(&self.host, &self.config, &self.memory, latecomers).await?;
-        admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
+        rejoin::admit::begin_term(&council, &self.config, &self.memory, &*self.catalog).await?;
         let map = council.map();
         tracing::info!(term = council.term.0, map = map.version.0, "leading");
         let node = self.worker.node_with((*map).clone());
 
         let leader = &Leader::new(&self.config, &self.memory, &*self.catalog, council, node);
-        let kit = kit::Kit {
+        let kit = worker::kit::Kit {
             node: &leader.node,
             config: &self.config,
             counts: &self.worker.crew.counts,
@@ -234,22 +183,22 @@ impl Mender {
             leader.keep_labels().boxed_local(),
             leader.keep_memo().boxed_local(),
             leader.keep_heeding_pleas().boxed_local(),
-            admit::seek_absent(leader).boxed_local(),
-            admit::run(leader).boxed_local(),
-            vet::run(leader).boxed_local(),
-            activate::keep_fencing(leader).boxed_local(),
-            activate::run(leader).boxed_local(),
-            handover::run(leader).boxed_local(),
-            slow::run(leader).boxed_local(),
-            third_notes::run(leader).boxed_local(),
-            tick::run(leader).boxed_local(),
-            tally::run(leader).boxed_local(),
-            refill::run(leader).boxed_local(),
-            relocate::run(leader).boxed_local(),
-            grow::run(leader).boxed_local(),
-            requests::run(leader).boxed_local(),
-            stand_in::run(leader).boxed_local(),
-            scrub::mend_reported(leader, kit).boxed_local(),
+            rejoin::admit::seek_absent(leader).boxed_local(),
+            rejoin::admit::run(leader).boxed_local(),
+            membership::vet::run(leader).boxed_local(),
+            rejoin::activate::keep_fencing(leader).boxed_local(),
+            rejoin::activate::run(leader).boxed_local(),
+            membership::handover::run(leader).boxed_local(),
+            rejoin::slow::run(leader).boxed_local(),
+            rejoin::third_notes::run(leader).boxed_local(),
+            membership::tick::run(leader).boxed_local(),
+            membership::tally::run(leader).boxed_local(),
+            rejoin::refill::run(leader).boxed_local(),
+            membership::relocate::run(leader).boxed_local(),
+            growth::grow::run(leader).boxed_local(),
+            membership::requests::run(leader).boxed_local(),
+            repair::stand_in::run(leader).boxed_local(),
+            worker::scrub::mend_reported(leader, kit).boxed_local(),
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();
         let setback = duties.next().await.expect("there are duties");

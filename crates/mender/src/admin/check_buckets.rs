@@ -10,9 +10,9 @@ use replica::{Error, Fault, Node, Retry, Step, register};
 
 use super::check_report::Findings;
 use super::common::PATIENCE;
-use crate::salvage::survey;
-use crate::scrub::{Depth, Row, positions, read_run_on};
-use crate::wreck::can_judge;
+use crate::repair::salvage::survey;
+use crate::repair::wreck::can_judge;
+use crate::worker::scrub::{Depth, Row, positions, read_run_on};
 
 /// Long enough to hang up on a box that has frozen, and to go on without it.
 pub const BUCKET_PATIENCE: Duration = Duration::from_secs(8);

@@ -6,7 +6,7 @@ use client::internal::KeyCount;
 use layout::Bucket;
 use serde::Serialize;
 
-use crate::salvage::LostBucket;
+use crate::repair::salvage::LostBucket;
 
 const PROBLEMS_LISTED_MAX: usize = 20;
 const LOST_LISTED_MAX: usize = 10_000;

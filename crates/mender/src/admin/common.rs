@@ -7,7 +7,7 @@ use futures::future::join_all;
 use layout::{LabelError, Map, MapVersion};
 use replica::board;
 
-use crate::session::Identity;
+use crate::boxes::session::Identity;
 use crate::setback::Setback;
 
 /// How long a box may take to answer.

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::check_buckets::is_lost;
 use super::common::PATIENCE;
-use crate::scrub::{Depth, SLOTS_PER_READ, positions, read_run};
+use crate::worker::scrub::{Depth, SLOTS_PER_READ, positions, read_run};
 
 /// For a copy that is on its way.
 const COPY_WAIT: Duration = Duration::from_millis(100);

@@ -15,11 +15,11 @@ use super::common::{Error, PATIENCE, claim, patiently};
 use super::dialler::Dialler;
 use super::evidence::Evidence;
 use super::recruit::Recruit;
-use crate::abandoned::IF_RESTORED;
-use crate::canvass::{self, Answer, Canvass};
-use crate::forgotten::{self, GENERATIONS_LEAP};
-use crate::search::Searcher;
-use crate::session::{Identity, OPENING_ROUND_TRIPS, Session};
+use crate::boxes::abandoned::IF_RESTORED;
+use crate::boxes::canvass::{self, Answer, Canvass};
+use crate::boxes::forgotten::{self, GENERATIONS_LEAP};
+use crate::boxes::search::Searcher;
+use crate::boxes::session::{Identity, OPENING_ROUND_TRIPS, Session};
 use crate::wall::time_for_floors;
 
 /// A mender that runs keeps opening sessions of its own, which ends ours. So many attempts in a row may get no search further.

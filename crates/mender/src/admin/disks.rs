@@ -11,8 +11,8 @@ use replica::board;
 use super::common::{Error, PATIENCE};
 use super::deadlock::{Glance, glance_at_all, glance_with};
 use super::dialler::Dialler;
-use crate::canvass::{Answer, Canvass};
-use crate::session::Identity;
+use crate::boxes::canvass::{Answer, Canvass};
+use crate::boxes::session::Identity;
 
 /// How often `trust_disk` looks whether the mender has acted, with a tenth of [`PATIENCE`] between.
 const LOOKS_MAX: u32 = 100;

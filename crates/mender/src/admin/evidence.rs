@@ -17,10 +17,10 @@ use layout::{BoxId, LabelError, Map, PartitionId};
 use protocol::{BoxSet, Disk, Kin, Replica};
 
 use super::common::{Error, patiently};
-use crate::canvass::Canvass;
-use crate::deeds::{self, Stray};
-use crate::search::Searcher;
-use crate::session::Session;
+use crate::boxes::canvass::Canvass;
+use crate::boxes::deeds::{self, Stray};
+use crate::boxes::search::Searcher;
+use crate::boxes::session::Session;
 use crate::setback::Setback;
 
 pub struct Evidence<'a> {

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use layout::{BoxId, Map, Nameplate, Term};
 
 use super::common::{Error, visit};
-use crate::session::{Identity, Session};
+use crate::boxes::session::{Identity, Session};
 
 /// Gives their labels to the boxes that lack nothing else, and returns whether there were any. A mender then opens them.
 pub async fn finish_init(host: &(dyn Host + 'static), addresses: &[String]) -> Result<bool, Error> {

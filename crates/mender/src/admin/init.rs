@@ -11,10 +11,10 @@ use layout::{
 use protocol::{Notch, Witnesses};
 
 use super::common::{Error, require_empty};
-use crate::session::Session;
+use crate::boxes::session::Session;
+use crate::plan::{lists, placement};
 use crate::setback::Setback;
 use crate::wall::time_for_floors;
-use crate::{lists, placement};
 
 /// The index is sized for a key in every so many bytes of usable space, unless the operator knows better.
 const BYTES_PER_KEY: u64 = 2048;

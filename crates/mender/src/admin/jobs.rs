@@ -7,8 +7,8 @@ use replica::board;
 use serde::Serialize;
 
 use super::common::look_at;
-use crate::tally::{Tally, WorkReport};
-use crate::tasks;
+use crate::membership::tally::{Tally, WorkReport};
+use crate::plan::tasks;
 
 /// An older report is that of a leader that has gone, or of an earlier job.
 const REPORT_AGE_MS_MAX: u64 = 5000;

@@ -44,5 +44,5 @@ pub use restore::{Restored, restore};
 pub use salvage::salvage;
 pub use status::{BoxState, BoxStatus, Status, WitnessStatus, status};
 
-pub use crate::requests::Request;
-pub use crate::salvage::{LostBucket, Survivor};
+pub use crate::membership::requests::Request;
+pub use crate::repair::salvage::{LostBucket, Survivor};

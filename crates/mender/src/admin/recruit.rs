@@ -3,8 +3,8 @@
 use layout::{BoxId, Map, MapVersion, Nameplate};
 use protocol::Disk;
 
-use crate::canvass::Canvass;
-use crate::session::Session;
+use crate::boxes::canvass::Canvass;
+use crate::boxes::session::Session;
 use crate::setback::Setback;
 
 pub struct Recruit<'a> {

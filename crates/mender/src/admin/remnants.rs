@@ -10,8 +10,8 @@ use replica::board;
 use super::common::{Error, PATIENCE};
 use super::deadlock::{Glance, glance_at_all};
 use super::request::request;
-use crate::canvass::Canvass;
-use crate::requests::Request;
+use crate::boxes::canvass::Canvass;
+use crate::membership::requests::Request;
 
 /// How often [`give_up`] looks whether the mender has got further, with a tenth of [`PATIENCE`] between.
 const LOOKS_MAX: u32 = 150;

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::common::{Error, PATIENCE, visit};
 use super::finish_init::finish_init;
 use super::init::{first_map, geometry_for, keys_of, write_all_but_labels};
-use crate::session::{Identity, Session};
+use crate::boxes::session::{Identity, Session};
 use crate::setback::Setback;
 
 const SLOT: u32 = SERVER_SLOTS_START;

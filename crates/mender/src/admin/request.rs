@@ -7,8 +7,8 @@ use layout::{Map, Scratch, WitnessBox};
 use replica::board;
 
 use super::common::{Error, PATIENCE, find_map, holds_data, newest_map, visit};
-use crate::requests::Request;
-use crate::session::Identity;
+use crate::boxes::session::Identity;
+use crate::membership::requests::Request;
 
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {

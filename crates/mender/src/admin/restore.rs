@@ -12,8 +12,8 @@ use protocol::{BoxSet, Deadlock, Disk, History, Kin, Restore};
 
 use super::common::{Error, PATIENCE, look_at, patiently, visit};
 use super::deadlock::vouched_for;
-use crate::canvass::{self, Canvass, STRANGER};
-use crate::session::{Identity, OPENING_ROUND_TRIPS, Session};
+use crate::boxes::canvass::{self, Canvass, STRANGER};
+use crate::boxes::session::{Identity, OPENING_ROUND_TRIPS, Session};
 use crate::wall::time_for_floors;
 
 /// A mender that runs keeps opening sessions of its own, which ends ours. The command gives up after so many attempts,

@@ -9,7 +9,7 @@ use protocol::witness::Check;
 use protocol::{BoxSet, Notch, Verdict};
 
 use super::common::{Error, look_at, visit};
-use crate::lists;
+use crate::plan::lists;
 
 /// Some words of a region. `None` if living servers have every lease slot, so that the box must be taken to be in order.
 type Words = Option<Vec<u64>>;

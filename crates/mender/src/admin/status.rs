@@ -14,9 +14,9 @@ use serde::Serialize;
 use super::common::{Error, PATIENCE, find_map, visit};
 use super::jobs::{JobStatus, jobs};
 use super::service::Service;
-use crate::lists;
-use crate::placement::{self, Presence};
-use crate::session::Identity;
+use crate::boxes::session::Identity;
+use crate::plan::lists;
+use crate::plan::placement::{self, Presence};
 
 /// Bytes are those on the boxes, so a value counts three times.
 #[derive(Clone, Debug, Serialize)]
