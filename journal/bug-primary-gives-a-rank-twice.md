@@ -66,7 +66,7 @@ That record gets no voucher, so its author may end unknown, if it has stalled. T
 **How it showed.** `of_two_deletes_only_one_finds_the_key_however_long_the_other_sleeps`. A folded head has no room for an author, so two empty twins are the same bytes on every box, and a voucher fits both.
 Their authors looked for each other's signature, and one that stalled for 26,000 writes missed about one in three.
 
-**Fix.** The author of an empty state needs a [title](../crates/replica/src/title.rs), for which a word must have stayed *unchanged*. So a word that is overwritten can cost an answer, but makes none wrong.
+**Fix.** The author of an empty state needs a title, for which a word must have stayed *unchanged*. So a word that is overwritten can cost an answer, but makes none wrong.
 It reads four words of the roll before it proposes, and again just ahead of its copy, and CASes them behind that. Also, a folded state no longer takes another's empty record for its own.
 More tests: `of_two_deletes_that_a_get_has_finished…`, `a_delete_that_stalls_keeps_its_title`. The model has no folded states, so it does not cover this.
 
