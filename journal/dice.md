@@ -42,13 +42,16 @@ An expected failure that only some seeds meet fails when luck cures it, and judg
 | `no_write_ends_unknown_though_its_home_is_late…` | `a_write_whose_home_pauses_after_its_swap…`, which has the same script and demands such a write | unchanged |
 | `few_writes_end_unknown_when_a_machine…`: from 60 to 130 on 400 seeds | the same on 3,200 seeds | Under 130 for each 400; 95. Groups of 400 gave 68 to 132 with the old dice, and 72 to 132 with the new. |
 | `a_post_leaves_its_combiner_time…` on 8 seeds | the same on 256 | Under 2.5%; 1.7%. The first eight gave 2.6%. |
-| `no_increment_fails_on_a_slow_and_uneven_network`: under 10% on the first seed that has a refusal | `most_increments_on_a_slow_and_uneven_network…`, on all 32 | Under 3% of all calls; 1.3% on the first twelve. One of those has 10.4%, so **no limit holds for each seed**. |
+| `no_increment_fails_on_a_slow_and_uneven_network`: under 10% on the first seed that has a refusal | `most_increments_on_a_slow_and_uneven_network…`, on all of 128 | Under 2.7% of all calls; 2.1%. One seed had 10.4%, so **no limit holds for each seed**. See below. |
 | `hot_puts_keep_their_limit_on_every_seed`, `hot_puts_wait_no_longer_than_is_known`, `puts_do_not_sleep…` | the last, on 32 seeds and not seven | Four seeds in seven under 21 round trips, and all under 40; 27 of 32, and 31.8. It no longer asks that of seed 0 in particular. |
 | `a_write_is_done_though_the_network_has_just_become_slow` | `most_writes_are_done_though…`, on all 40 seeds, with meta's default patience | At most 65% unknown or refused; 15 of 40. |
 | `a_full_pool_with_the_smallest_boxes_takes_the_largest_delete` | `…_or_refuses_it_whole`, on three pools | Five pools in six refuse, so it has no limit. It now demands that a refusal leaves the key, and a success does not. |
 | `no_increment_waits_for_a_combiner_that_is_cut_off`, which passed on its two seeds | `few_increments_wait_for…`, on six | **This is looser.** After four of 16 stops an increment may be late, if it is done. See below. |
 | `no_call_is_refused_in_a_long_line…`, `few_calls_are_refused…` | `a_snapshot_is_not_starved_by_transfers`, on 40 seeds | At most two may have a refused snapshot, where five or six had. [A line now gives way](bug-transactions-abort-each-other.md#a-long-line-of-transfers). |
 | the sale's seeds 1586, 2156, 242, 6457 and 6126 | the two scripts of `clock_starts.rs`, and five more seeds | Each script was seen to fail with the bug that its seeds had found. Both bugs are planted. |
+
+**The uneven network.** Its test had 32 seeds and a limit of 3%, and failed at 73de2fb3. Groups of 32 gave 2.27, 1.50, 2.32 and 2.01% before that commit, and 3.04, 1.90, 1.67 and 1.92% with it, so luck decided.
+The limit of 2.7% was chosen after those runs. The first twelve seeds once gave 1.3%, so the rate may have risen since. That was not traced. A combiner's wait for its drafts is the suspect.
 
 **A combiner that is cut off.** The old test failed on 2 of 12 seeds with the old dice, and on 6 of 12 with the new. An increment of another server is done only when the combiner is back, after 0.9 s.
 In the one trace that was read, the swap had reached the primary, and the post and its stub were on the other two boxes. The likely cause is that the drafts of the receipts, which travel beside the swap, had not arrived.

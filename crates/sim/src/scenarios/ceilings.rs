@@ -68,7 +68,7 @@ fn few_writes_end_unknown_when_a_machine_suddenly_runs_short_of_cores() {
 #[test]
 fn most_increments_on_a_slow_and_uneven_network_are_done() {
     let flags = "--servers 200 --depth 8 --keys 30 --round-trip-us 7000 --late-one-in 20 --round-trips 600";
-    stays_below(flags, 32, Ceiling { refused: 300, unknown: 1 });
+    stays_below(flags, 128, Ceiling { refused: 270, unknown: 1 });
 }
 
 /// The deadline is 57 round trips away. If a post kept back all but a few, a quarter would be refused.
