@@ -42,6 +42,12 @@ impl Overtaking {
         (place, if place.get().bucket == bucket { place.get().points } else { 0 })
     }
 
+    /// Whether a batch has lately been absorbed there.
+    #[inline]
+    pub fn has_score(&self, bucket: Bucket) -> bool {
+        self.place(bucket).1 > 0
+    }
+
     fn note_absorbed(&self, bucket: Bucket) {
         let (place, points) = self.place(bucket);
         place.set(Score { bucket, points: SCORE_MAX.min(points + 1), was_absorbed: true });

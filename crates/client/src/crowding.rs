@@ -1,17 +1,22 @@
 //! Asking for a larger index before a bucket overflows. The mender's samples miss a few large tags that have met.
 
-use layout::{Entry, Role};
+use layout::{Entry, Geometry, Role};
 use replica::Step;
 
 use crate::call::Batch;
 use crate::update::BUCKET_FULL;
 
+/// A tag takes under half of a bucket, so with no more than that there is room for any other.
+#[inline]
+pub fn may_be_crowded(geometry: &Geometry, entries: &[Entry]) -> bool {
+    entries.len() > geometry.entries_max() / 2
+}
+
 /// `entries` are what `batch` has made of the step's bucket. Unless it `asks_early`, only a refusal counts.
 #[inline]
 pub fn report(step: &Step, entries: &[Entry], batch: &Batch, asks_early: bool) {
     let entries_max = step.geometry().entries_max();
-    // A tag takes under half of a bucket, so with no more than that there is room for any other.
-    if entries.len() <= entries_max / 2 {
+    if !may_be_crowded(step.geometry(), entries) {
         return;
     }
     let values = Vec::from_iter(entries.iter().filter(|it| it.role == Role::Value && step.is_home_of(it)));

@@ -1,10 +1,11 @@
 //! What a server remembers of the buckets on which it has lost races.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use fabric::Time;
+use foldhash::fast::FixedState;
 use layout::Bucket;
 use replica::Context;
 
@@ -20,25 +21,26 @@ struct Hot {
     rivals_until: Time,
 }
 
-/// The buckets on which this server has lost most races.
+/// The buckets on which this server has lost most races, and the most losses that it has forgotten of any other.
 #[derive(Default)]
-pub struct HotBuckets(RefCell<BTreeMap<Bucket, Hot>>);
+pub struct HotBuckets(RefCell<HashMap<Bucket, Hot, FixedState>>, Cell<u64>);
 
 impl HotBuckets {
     fn with<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> Option<T> {
         self.0.borrow_mut().get_mut(&bucket).map(look)
     }
 
-    /// The same, but a bucket that is not there takes the place of the one with the fewest losses.
+    /// The same for a bucket that may not be there yet. To make room, the eighth with the fewest losses goes. The new bucket
+    /// begins with as many as the last of those had, so that it is not the next to go.
     fn with_place<T>(&self, bucket: Bucket, look: impl FnOnce(&mut Hot) -> T) -> T {
         let mut all = self.0.borrow_mut();
         if all.len() >= HOT_BUCKETS_MAX && !all.contains_key(&bucket) {
-            let (&coldest, hot) = all.iter().min_by_key(|(_, hot)| hot.losses).expect("there is one");
-            let heir = Hot { losses: hot.losses, ..Hot::default() };
-            all.remove(&coldest);
-            all.insert(bucket, heir);
+            let mut order = Vec::from_iter(all.iter().map(|(&bucket, hot)| (hot.losses, bucket)));
+            let (coldest, &mut (losses, _), _) = order.select_nth_unstable(HOT_BUCKETS_MAX / 8);
+            coldest.iter().for_each(|(_, bucket)| _ = all.remove(bucket));
+            self.1.set(losses);
         }
-        look(all.entry(bucket).or_default())
+        look(all.entry(bucket).or_insert_with(|| Hot { losses: self.1.get(), ..Hot::default() }))
     }
 
     pub fn note_loss(&self, bucket: Bucket) {
@@ -67,7 +69,7 @@ impl HotBuckets {
 
     pub fn losses(&self) -> Vec<(Bucket, u64)> {
         let mut all: Vec<_> = self.0.borrow().iter().map(|(&bucket, hot)| (bucket, hot.losses)).collect();
-        all.sort_by_key(|&(_, losses)| std::cmp::Reverse(losses));
+        all.sort_by_key(|&(bucket, losses)| (std::cmp::Reverse(losses), bucket));
         all
     }
 }

@@ -10,6 +10,7 @@ use fabric::Time;
 use crate::call::{Call, Origin, Trail};
 use crate::error::Error;
 use crate::hold::Hold;
+use crate::quick_write::{self, QuickWrite};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::KEY_BYTES_MAX;
@@ -50,7 +51,7 @@ pub async fn once(
     keys: impl IntoIterator<Item = Bytes>,
     terms: Terms<'_>,
     trail: Option<Trail>,
-    change: Change,
+    mut change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
     let arrived = shared.host().now();
     if !matches!(terms.needs, Needs::Nothing | Needs::Intents { .. }) {
@@ -72,21 +73,40 @@ pub async fn once(
     }
     let _admission = shared.admit()?;
     shared.context().stats().writes += 1;
+    let (bucket, began) = (bucket.expect("a call has a key"), shared.host().now());
+    let (level, swap_by) =
+        (map.partition(bucket.partition).growth.level(), shared.swap_by(began, terms.deadline, terms.origin));
+    let mut left = None;
+    if let Some(turn) = quick_write::take_turn(shared, bucket, &named, &terms) {
+        let quick = QuickWrite { shared, bucket, keys: &named, terms: &terms, change: &mut change, swap_by };
+        match quick.run(turn).await {
+            Ok(outcome) => return unless_blocked(outcome, &named, || change),
+            Err(rest) => left = Some(rest),
+        }
+    }
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
-    (call.trail, call.arrived, call.began) = (trail, arrived, shared.host().now());
+    (call.trail, call.arrived, call.began, call.swap_by) = (trail, arrived, began, swap_by);
     (call.recall, call.hold) = (terms.recall.cloned(), terms.hold.cloned());
     call.waited = terms.waited;
-    call.swap_by = shared.swap_by(&call);
+    call.level.set(level);
     let call = Rc::new(call);
     shared.enforce_deadline(call.clone());
-    let bucket = bucket.expect("a call has a key");
-    call.level.set(map.partition(bucket.partition).growth.level());
-    write::enqueue(shared, bucket, call.clone());
-    match call.outcome().await {
+    match left {
+        Some(left) => write::take_over(shared, call.clone(), *left),
+        None => write::enqueue(shared, bucket, call.clone()),
+    }
+    unless_blocked(call.outcome().await, &call.keys, || call.change.take().expect("a blocked call keeps it"))
+}
+
+fn unless_blocked(
+    outcome: Result<(), Error>,
+    keys: &Keys,
+    change: impl FnOnce() -> Change,
+) -> Result<Option<Box<Blocked>>, Error> {
+    match outcome {
         Err(obstacle @ (BLOCKED | CROWDED)) => {
-            let keys = call.keys.iter().map(|(key, _)| key.clone()).collect();
-            let change = call.change.take().expect("a blocked call keeps it");
-            Ok(Some(Box::new(Blocked { obstacle, keys, change })))
+            let keys = keys.iter().map(|(key, _)| key.clone()).collect();
+            Ok(Some(Box::new(Blocked { obstacle, keys, change: change() })))
         }
         outcome => outcome.map(|()| None),
     }

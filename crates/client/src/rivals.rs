@@ -25,7 +25,7 @@ const CLAIM_ROUND_TRIPS: u32 = 8;
 /// About how long an increment has waited by the time that a combiner has it.
 const POST_ROUND_TRIPS: u32 = 12;
 /// The share of other writes that look for a claim.
-const LISTEN_ONE_IN: u64 = 8;
+pub const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
 const STAND_BACK_ROUND_TRIPS: u32 = 2;
 

@@ -105,6 +105,12 @@ impl Group {
         (positions & self.active).len() >= 2 || positions.len() == 3
     }
 
+    /// Whether there are three replicas, and all are active.
+    #[inline]
+    pub fn is_whole(self) -> bool {
+        self.active == ReplicaSet::ALL.without(Replica::Incoming) && self.members == self.active
+    }
+
     /// Whether `set` leaves out a member, or a position has lost its replica.
     #[inline]
     pub fn lacks_one_in(self, set: ReplicaSet) -> bool {

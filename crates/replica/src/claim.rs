@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Flush, Ticket};
-use layout::Scratch;
+use layout::{Bucket, Scratch};
 use protocol::View;
 
 use crate::lease::Lease;
@@ -49,14 +49,18 @@ impl Step {
         let replicas = [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
         let lease =
             self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone();
-        let hash = ((self.bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
-        let answer =
-            lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
-        Some(Claims { answer, lease, hash })
+        Some(Claims::ask(lease, self.bucket))
     }
 }
 
 impl Claims {
+    pub(crate) fn ask(lease: Rc<Lease>, bucket: Bucket) -> Claims {
+        let hash = ((bucket.to_word() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let answer =
+            lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
+        Claims { answer, lease, hash }
+    }
+
     /// The claim on this bucket, if there is one and the answer has come.
     pub fn found(&self) -> Option<ClaimWord> {
         self.places()

@@ -10,10 +10,11 @@
 
 use std::rc::{Rc, Weak};
 
+use layout::{Bucket, Geometry, Header, Slot, Summary};
 use protocol::{PerReplica, Replica};
 
 use crate::node::Era;
-use crate::step::{Blobs, Sight, Step};
+use crate::step::{Blobs, Record, Sight, Step};
 
 /// What a step knew of its bucket's replicas at one moment. It does not hold up grace.
 pub struct Legacy {
@@ -21,6 +22,26 @@ pub struct Legacy {
     /// Without what it had only asked for.
     sights: PerReplica<Sight>,
     blobs: Blobs,
+}
+
+impl Legacy {
+    /// What a [flat](crate::register::Flat) call has seen of the three positions.
+    pub(crate) fn of(
+        era: &Rc<Era>,
+        geometry: &Geometry,
+        bucket: Bucket,
+        slots: [Slot; 3],
+        headers: [Option<Header>; 3],
+        blobs: Blobs,
+    ) -> Legacy {
+        let mut sights = PerReplica::<Sight>::default();
+        for ((replica, slot), header) in Replica::POSITIONS.into_iter().zip(slots).zip(headers) {
+            let summary = header.as_ref().map(Summary::of).or_else(|| slot.summary(geometry, bucket));
+            let record = header.map(|header| Rc::new(Record { header, ..Record::default() }));
+            sights[replica] = Sight { slot, summary, record, ..Sight::default() };
+        }
+        Legacy { era: Rc::downgrade(era), sights, blobs }
+    }
 }
 
 impl Step {
@@ -44,9 +65,14 @@ impl Step {
     }
 
     /// Begins with what an earlier step on this bucket has left, unless that was in another era.
-    pub fn inherit(&self, mut legacy: Legacy) {
+    pub fn inherit(&self, legacy: Legacy) {
+        self.has_inherited.set(self.has_inherited() || self.is_of_era(&legacy));
+        self.go_on_from(legacy);
+    }
+
+    /// The same, for what was heard after all of this step's calls had begun.
+    pub fn go_on_from(&self, mut legacy: Legacy) {
         if self.is_of_era(&legacy) {
-            self.has_inherited.set(true);
             self.blobs.replace(std::mem::take(&mut legacy.blobs));
             self.catch_up_with(legacy);
         }

@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use layout::{Blob, Entry, Extent, FULL_PERCENT, Head, Header, State, Tier, room_for};
+use layout::{
+    Blob, Bucket, Entry, Extent, FULL_PERCENT, Geometry, Head, Header, Slot, State, Tier, room_for,
+};
 use protocol::Replica;
 use smallvec::SmallVec;
 
@@ -41,7 +43,7 @@ impl Stored<'_> {
 
 /// The room for a header and some blobs, whatever the holes are.
 #[inline]
-fn room_for_swap<'a>(state: &State, fresh: impl Iterator<Item = &'a Entry>) -> u64 {
+pub(crate) fn room_for_swap<'a>(state: &State, fresh: impl Iterator<Item = &'a Entry>) -> u64 {
     let header_bytes = Head::round_up(state.header_bytes()) as usize;
     room_for(header_bytes) + fresh.map(|entry| room_for(entry.whole_bytes() as usize)).sum::<u64>()
 }
@@ -133,19 +135,55 @@ impl<'a> Placement<'a> {
             || (lease.is_unswept(demand) && once_swept.room_bytes(&lease.plan, demand.tier) >= demand.bytes)
     }
 
-    /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head.
+    /// [Stages](Staging::stage) a record. Blobs that the replica has are shared with its old record, but for those in `renew`.
     pub fn stage(&self, header: &mut Header, tier: Tier, renew: &[Entry]) -> Result<u64, Fault> {
-        let lease = &self.step.route(self.replica)?.lease;
-        let blobs = self.step.blobs.borrow();
-        let mut fresh = SmallVec::<[(usize, &Blob); 1]>::new();
-        for (index, entry) in header.state.entries.iter_mut().enumerate() {
+        let (step, replica) = (self.step, self.replica);
+        let lease = &step.route(replica)?.lease;
+        let kept = |entry: &Entry| {
             let kept = self.kept(entry).filter(|_| !renew.iter().any(|renewed| renewed.same_blob(entry)));
-            let kept = kept.copied().or_else(|| self.step.written_ahead(lease, entry));
-            match (kept, blobs.iter().find(|(held, _)| held.same_blob(entry))) {
+            kept.copied().or_else(|| step.written_ahead(lease, entry))
+        };
+        let staging =
+            Staging { lease, geometry: step.geometry(), bucket: step.bucket, old: step.slot(replica) };
+        staging.stage(header, tier, kept, &step.blobs.borrow()).map_err(|why| match why {
+            // The replica has moved on since it was prepared.
+            Unstaged::NoBlob => Fault::Raced,
+            Unstaged::NoSpace(demand) => Fault::NoSpace { replica, lease: lease.clone(), demand },
+        })
+    }
+}
+
+/// The box and the slot for which a record is made.
+#[derive(Clone, Copy)]
+pub(crate) struct Staging<'a> {
+    pub lease: &'a Rc<Lease>,
+    pub geometry: &'a Geometry,
+    pub bucket: Bucket,
+    pub old: Slot,
+}
+
+/// Why a record has not been written.
+pub(crate) enum Unstaged {
+    NoBlob,
+    NoSpace(Demand),
+}
+
+impl Staging<'_> {
+    /// Writes the record and the blobs that it needs, fills in their addresses, and returns the head. `kept` finds
+    /// a blob that the box has already.
+    pub fn stage(
+        &self,
+        header: &mut Header,
+        tier: Tier,
+        kept: impl Fn(&Entry) -> Option<Entry>,
+        blobs: &[(Entry, Blob)],
+    ) -> Result<u64, Unstaged> {
+        let (lease, mut fresh) = (self.lease, SmallVec::<[(usize, &Blob); 1]>::new());
+        for (index, entry) in header.state.entries.iter_mut().enumerate() {
+            match (kept(entry), blobs.iter().find(|(held, _)| held.same_blob(entry))) {
                 (Some(kept), _) => (entry.address, entry.list_bytes) = (kept.address, kept.list_bytes),
                 (None, Some((_, blob))) => fresh.push((index, blob)),
-                // The replica has moved on since it was prepared.
-                (None, None) => return Err(Fault::Raced),
+                (None, None) => return Err(Unstaged::NoBlob),
             }
         }
         let fresh_entries = fresh.iter().map(|&(index, _)| &header.state.entries[index]);
@@ -161,7 +199,7 @@ impl<'a> Placement<'a> {
             // A caller that does not wait for space would otherwise never learn that some has come.
             let demand = Demand { bytes, tier };
             lease.start_refill(demand);
-            return Err(Fault::NoSpace { replica: self.replica, lease: lease.clone(), demand });
+            return Err(Unstaged::NoSpace(demand));
         };
         lease.note_use(bytes, largest_bytes);
         Ok(head)
@@ -214,10 +252,9 @@ impl<'a> Placement<'a> {
         let external = external || scattered.is_some();
         let (address, head) = loop {
             let extent = Extent { address: lease.heap.borrow_mut().allocate(bytes, tier)?, bytes };
-            let head =
-                Head::Record { extent, external, expires }.to_word(self.step.geometry(), self.step.bucket);
+            let head = Head::Record { extent, external, expires }.to_word(self.geometry, self.bucket);
             // A summary left over from an earlier record at this address must not come true again.
-            if !self.step.slot(self.replica).may_vouch_for(head) {
+            if !self.old.may_vouch_for(head) {
                 break (extent.address, head);
             }
         };
@@ -227,7 +264,7 @@ impl<'a> Placement<'a> {
             length += entries[0].stored_bytes();
         }
         let encode = |out: &mut Vec<u8>| {
-            header.encode(self.step.geometry(), self.step.bucket, head, out);
+            header.encode(self.geometry, self.bucket, head, out);
             inline.iter().for_each(|stored| stored.append_to(out));
         };
         let Some(scattered) = scattered else {

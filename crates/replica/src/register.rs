@@ -6,12 +6,14 @@
 //! | read | [`read()`] or [`read_state`], and [`Committed::confirm`] before the answer | [`Committed`] |
 //! | read by the slots alone | [`known_committed`], [`highest_committed`] or [`committed_summaries`] | [`Committed`] |
 //! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
+//! | do either without a step, if all is well | [`Flat::read`], or [`Flat::write`] and [`FlatWrite::race`] | [`Latest`], [`Raced`] |
 //! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
 //! | learn what became of a write | [`resolve()`], or [`inquest()`] if it is another's | [`Fate`] |
 //! | inspect, and change nothing | [`is_refused`], [`has_odd_note`], [`false_notes`] | |
 //! | mend | [`raise`], [`tend`], [`fold()`], [`mend_notes`], [`overwrite`] | |
 
 mod base;
+mod flat;
 mod inspect;
 mod known;
 mod mend;
@@ -23,6 +25,7 @@ pub use protocol::Fate;
 use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
+pub use self::flat::{Flat, FlatWrite, Latest, Raced, Sequel};
 pub use self::inspect::{false_notes, has_odd_note, is_refused};
 pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, known_committed};
 pub use self::mend::{mend_notes, overwrite, raise, resume_overwrite, tend};

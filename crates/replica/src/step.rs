@@ -16,7 +16,6 @@ use layout::{Blob, BoxId, Bucket, CommitNote, Entry, Geometry, Header, Map, Part
 use protocol::{Answer, Copies, Generation, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
 use smallvec::SmallVec;
 
-use crate::clock;
 use crate::context::Context;
 use crate::heap::Demand;
 use crate::lease::Lease;
@@ -158,12 +157,12 @@ impl Step {
     #[inline]
     pub(crate) fn begin(
         node: &Rc<Node>,
+        era: Rc<Era>,
         bucket: Bucket,
         deadline: Time,
         left_out: ReplicaSet,
         roomless: ReplicaSet,
     ) -> Step {
-        let era = node.era();
         let partition = era.map.partition(bucket.partition);
         let group = era.group(bucket);
         // A restore may have undone the doubling that added the bucket. Its slots are then part of the heap.
@@ -206,7 +205,7 @@ impl Step {
     pub fn beside(&self, bucket: Bucket) -> Step {
         let has_lapsed = self.node.floor(bucket.partition) != self.map().partition(bucket.partition).floor;
         let left_out = if has_lapsed { ReplicaSet::ALL } else { ReplicaSet::EMPTY };
-        Step::begin(&self.node, bucket, self.deadline, left_out, ReplicaSet::EMPTY)
+        Step::begin(&self.node, self.node.era(), bucket, self.deadline, left_out, ReplicaSet::EMPTY)
     }
 
     /// That of the whole operation.
@@ -463,13 +462,15 @@ impl Step {
     /// Begins that check.
     pub fn ask_clock(&self) -> Option<(Replica, Ticket)> {
         let replica = self.willing().iter().next()?;
-        Some((replica, clock::ask_for_table(&self.route(replica).ok()?.lease.link)))
+        Some((replica, self.route(replica).ok()?.lease.ask_for_clocks()))
     }
 
     pub async fn finish_check_of_clock(&self, mut asked: Option<(Replica, Ticket)>) -> Result<(), Fault> {
         while let Some((replica, ticket)) = asked.take().or_else(|| self.ask_clock()) {
-            if let Ok(table) = self.answer(replica, &ticket).await {
-                self.context().clock.note_table(table);
+            if self.answer(replica, &ticket).await.is_ok()
+                && let Some(route) = &self.routes[replica]
+            {
+                route.lease.note_clocks(&ticket);
                 return Ok(());
             }
         }

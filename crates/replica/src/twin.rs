@@ -20,9 +20,10 @@
 //! Whoever meets a twin takes the primary out.
 
 use fabric::{Flush, Ticket};
-use layout::{Roll, Scratch, Signature, State};
+use layout::{Bucket, Geometry, Roll, Signature, State};
 use protocol::{Heard, Mark, Rank, Replica};
 
+use crate::lease::Lease;
 use crate::note_word;
 use crate::step::{Fault, Step};
 use crate::swap::quarantine;
@@ -86,11 +87,23 @@ pub struct Inquiry {
 impl Inquiry {
     /// It must come before the copy. `None` if the author is not known.
     pub fn sign(step: &Step, follower: Replica, attempt: Mark) -> Option<Inquiry> {
-        let link = &step.route(follower).ok()?.lease.link;
-        let signature = Scratch::of(link.greeting()).roll.signature(step.geometry(), step.bucket, attempt)?;
+        let is_primary = follower == step.group().primary(attempt.rank.view);
+        let lease = &step.route(follower).ok()?.lease;
+        Inquiry::sign_on(lease, step.geometry(), step.bucket, follower, attempt, is_primary)
+    }
+
+    pub(crate) fn sign_on(
+        lease: &Lease,
+        geometry: &Geometry,
+        bucket: Bucket,
+        follower: Replica,
+        attempt: Mark,
+        is_primary: bool,
+    ) -> Option<Inquiry> {
+        let (link, signature) = (&lease.link, lease.scratch.roll.signature(geometry, bucket, attempt)?);
         let row = link.read(signature.row, Roll::ROW_BYTES, Flush::No);
         // The write may replace a twin's signature. On a follower the copy's CAS shows that twin too.
-        if follower == step.group().primary(attempt.rank.view) {
+        if is_primary {
             link.fence();
         }
         link.write(signature.address, &signature.word.to_le_bytes(), Flush::No);
@@ -98,7 +111,13 @@ impl Inquiry {
     }
 
     pub async fn finds_twin(&self, step: &Step) -> Result<bool, Fault> {
-        Ok(self.signature.is_contested_in(step.answer(self.follower, &self.row).await?))
+        step.answer(self.follower, &self.row).await?;
+        self.has_found_twin().ok_or(Fault::Silent)
+    }
+
+    /// The same, if the answer has come.
+    pub(crate) fn has_found_twin(&self) -> Option<bool> {
+        Some(self.signature.is_contested_in(self.row.peek()?.ok()?))
     }
 }
 

@@ -78,7 +78,7 @@ pub(crate) fn start_if_needed(step: &Step, useful: ReplicaSet) {
     }
     let node = Rc::clone(node);
     step.context().host.spawn(Box::pin(async move {
-        let step = Step::begin(&node, bucket, Time::MAX, ReplicaSet::EMPTY, ReplicaSet::EMPTY);
+        let step = Step::begin(&node, node.era(), bucket, Time::MAX, ReplicaSet::EMPTY, ReplicaSet::EMPTY);
         if let Ok(Some(pass)) = obtain(&step, Ruling::Veto).await {
             node.do_without_move(bucket.partition, pass);
         }

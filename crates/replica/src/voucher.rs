@@ -1,7 +1,7 @@
 //! A **voucher** proves that a follower has held one very state, and not its [twin](crate::twin).
 
 use fabric::{Flush, Ticket};
-use layout::{Scratch, State};
+use layout::{Bucket, Geometry, Scratch, State};
 use protocol::{Mark, Name, Rank, Replica, ReplicaSet, StateId, View};
 
 use crate::lease::Lease;
@@ -42,18 +42,23 @@ impl Identity {
         rank == other.rank && (has_other_author || self.is_empty != other.entries.is_empty())
     }
 
-    fn vouchers(self, step: &Step, lease: &Lease, is_late: bool) -> impl Iterator<Item = (u64, u64)> {
-        let Scratch { roll, late_roll, .. } = Scratch::of(lease.link.greeting());
-        (if is_late { late_roll } else { roll }).vouchers(
-            step.geometry(),
-            lease.box_id,
-            step.bucket,
-            self.mark,
-        )
+    fn vouchers(
+        self,
+        lease: &Lease,
+        geometry: &Geometry,
+        bucket: Bucket,
+        is_late: bool,
+    ) -> impl Iterator<Item = (u64, u64)> {
+        let Scratch { roll, late_roll, .. } = &lease.scratch;
+        (if is_late { late_roll } else { roll }).vouchers(geometry, lease.box_id, bucket, self.mark)
     }
 
     fn vouch(self, step: &Step, lease: &Lease, is_late: bool) {
-        for (address, word) in self.vouchers(step, lease, is_late) {
+        self.vouch_on(lease, step.geometry(), step.bucket, is_late);
+    }
+
+    pub(crate) fn vouch_on(self, lease: &Lease, geometry: &Geometry, bucket: Bucket, is_late: bool) {
+        for (address, word) in self.vouchers(lease, geometry, bucket, is_late) {
             lease.link.write(address, &word.to_le_bytes(), Flush::No);
         }
     }
@@ -179,7 +184,7 @@ fn ask(step: &Step, keepers: ReplicaSet, state: Identity) -> Vec<(Replica, u64, 
         asked.extend(
             [false, true]
                 .into_iter()
-                .flat_map(|is_late| state.vouchers(step, &route.lease, is_late))
+                .flat_map(|is_late| state.vouchers(&route.lease, step.geometry(), step.bucket, is_late))
                 .map(ask),
         );
     }

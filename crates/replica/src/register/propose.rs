@@ -44,10 +44,14 @@ pub enum Outcome {
 /// Races for the state's rank. The swap is sent in the first poll, and from then on the write may have happened.
 #[inline]
 pub async fn propose(step: &Step, prepared: Prepared) -> Outcome {
-    let mut proposal = match prepared.send(step) {
-        Ok(proposal) => proposal,
-        Err(fault) => return Outcome::Lost(fault),
-    };
+    match prepared.send(step) {
+        Ok(proposal) => outcome_of(step, proposal).await,
+        Err(fault) => Outcome::Lost(fault),
+    }
+}
+
+#[inline]
+pub(super) async fn outcome_of(step: &Step, mut proposal: Proposal) -> Outcome {
     match proposal.outcome(step).await {
         Ok(false) => Outcome::Lost(Fault::Raced),
         // Only a state that is durable on its primary may be copied, and only the answer says that it is.
@@ -57,7 +61,7 @@ pub async fn propose(step: &Step, prepared: Prepared) -> Outcome {
 }
 
 /// A state that has won its race, and is yet to be committed.
-pub struct Won(Proposal);
+pub struct Won(pub(super) Proposal);
 
 impl Won {
     pub fn state(&self) -> &State {
