@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use layout::{Bucket, State, Summary};
+use layout::{Bucket, Fingerprint, State, Summary};
 use protocol::{Heard, Rank};
 use replica::register;
 use replica::{Fault, Step};
@@ -122,11 +122,16 @@ fn note_ceiling(step: &Step, batch: &Batch) {
 }
 
 fn absorbs(other: &Summary, call: &Call) -> bool {
-    let needs_later_base = other.may_rest_on_time() || call.recall.is_some();
+    call.needs == Needs::Nothing
+        && stands_in(other, call.keys[0].1, call.ceiling.get(), call.recall.is_some())
+}
+
+/// Whether the committed state `other` stands in for a put of `key` without a condition.
+#[inline]
+pub fn stands_in(other: &Summary, key: Fingerprint, ceiling: Option<Rank>, may_give_up: bool) -> bool {
+    let needs_later_base = other.may_rest_on_time() || may_give_up;
     let is_timely = |ceiling: Rank| !needs_later_base || other.rank().seq > ceiling.seq + 1;
-    let has_overtaken =
-        call.ceiling.get().is_some_and(|ceiling| other.rank() > ceiling && is_timely(ceiling));
-    call.needs == Needs::Nothing && has_overtaken && other.blind && other.subject == Some(call.keys[0].1)
+    other.blind && other.subject == Some(key) && ceiling.is_some_and(|it| other.rank() > it && is_timely(it))
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.

@@ -77,9 +77,9 @@ pub async fn once(
     let (level, swap_by) =
         (map.partition(bucket.partition).growth.level(), shared.swap_by(began, terms.deadline, terms.origin));
     let mut left = None;
-    if let Some(turn) = quick_write::take_turn(shared, bucket, &named, &terms) {
+    if let Some(start) = quick_write::start(shared, bucket, &named, &terms) {
         let quick = QuickWrite { shared, bucket, keys: &named, terms: &terms, change: &mut change, swap_by };
-        match quick.run(turn).await {
+        match quick.run(start).await {
             Ok(outcome) => return unless_blocked(outcome, &named, || change),
             Err(rest) => left = Some(rest),
         }

@@ -14,7 +14,7 @@ use std::task::Poll;
 
 use fabric::{Flush, Link, Ticket, Time};
 use layout::{Bucket, Extent, Geometry, Head, Header, Parsed, SLOT_BYTES, Slot, Summary};
-use protocol::{Answer, Group, Heard, Rank, Replica};
+use protocol::{Answer, Group, Heard, Replica};
 
 pub use self::sequel::Sequel;
 pub use self::write::{FlatWrite, Raced};
@@ -27,6 +27,8 @@ use crate::node::{Era, Node};
 const LOOKS_MAX: usize = 6;
 /// or once this many looks in a row have shown no progress.
 const IDLE_LOOKS_MAX: usize = 2;
+/// A call waits for another's write only while it would have this long left, to finish that write itself.
+const ROUND_TRIPS_KEPT: u32 = 48;
 
 /// One call's way to the three replicas of its bucket.
 pub struct Flat<'a> {
@@ -114,7 +116,8 @@ impl<'a> Flat<'a> {
     /// Reads all three slots. `read` sends one such verb, which must flush: a head is evidence only once it is durable.
     #[inline]
     pub async fn look(&mut self, read: impl Fn(&Link, u64, usize, Flush) -> Ticket) -> Option<()> {
-        let asked = self.sites.map(|site| read(site.lease.reader(), site.address, SLOT_BYTES, Flush::Yes));
+        let ask = |Site { lease, address }: Site| read(lease.reader(), address, SLOT_BYTES, Flush::Yes);
+        let asked = [ask(self.sites[0]), ask(self.sites[1]), ask(self.sites[2])];
         // The last to be asked is likely the last to answer, and then one wake-up is enough.
         for replica in Replica::POSITIONS.into_iter().rev() {
             self.answer(replica, &asked[replica as usize]).await?;
@@ -136,15 +139,30 @@ impl<'a> Flat<'a> {
         Some((heard, summaries))
     }
 
-    /// The highest rank in the slots, which is a [ceiling](super::ceiling) if they were read during the call.
-    pub fn ceiling(&self) -> Option<Rank> {
-        self.heard()?.0.ceiling().filter(|_| !cut::is_announced(self.era, self.bucket))
+    /// Whether to look again may help, for the slots show a view that goes on.
+    pub fn goes_on(&self) -> bool {
+        self.heard().is_some_and(|(heard, _)| heard.under_way().is_some()) && self.has_time_to_spare()
     }
 
-    /// A state that is no older than any that was answered from when the call began. If a write is under way, it looks
-    /// again until its author has made the copies.
+    fn has_time_to_spare(&self) -> bool {
+        let context = &self.node.context;
+        context.tick_at.get() + context.round_trip.get() * ROUND_TRIPS_KEPT < self.deadline
+    }
+
+    /// The heads in the slots, to tell whether anything has happened between two looks.
     #[inline]
-    pub async fn read(&mut self, read: impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy) -> Option<Latest> {
+    pub fn heads(&self) -> Option<[u64; 3]> {
+        self.slots.as_ref().map(|[a, b, c]| [a.head, b.head, c.head])
+    }
+
+    /// A state that is no older than any that was answered from when the call began. If a write is under way, a get
+    /// that `watches` looks again until its author has made the copies.
+    #[inline]
+    pub async fn read(
+        &mut self,
+        read: impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy,
+        watches: bool,
+    ) -> Option<Latest> {
         self.look(read).await?;
         let floor = {
             let (heard, summaries) = self.heard()?;
@@ -153,18 +171,19 @@ impl<'a> Flat<'a> {
                 let (summary, is_at_rest) = (summaries[holder as usize], heard.at_rest().is_some());
                 return Some(Latest { committed, holder, summary, is_at_rest });
             }
-            heard.under_way().filter(|_| !cut::is_announced(self.era, self.bucket))?
+            heard.under_way().filter(|_| watches && !cut::is_announced(self.era, self.bucket))?
         };
         let mut idle_looks = 0;
         for _ in 1..LOOKS_MAX {
-            let heads = self.slots?.map(|slot| slot.head);
+            self.has_time_to_spare().then_some(())?;
+            let heads = self.heads();
             self.look(read).await?;
             let (heard, summaries) = self.heard()?;
             if let Some((rank, holder)) = heard.followed(floor) {
                 let summary = summaries[holder as usize];
                 return Some(Latest { committed: Committed(rank), holder, summary, is_at_rest: false });
             }
-            idle_looks = if self.slots?.map(|slot| slot.head) == heads { idle_looks + 1 } else { 0 };
+            idle_looks = if self.heads() == heads { idle_looks + 1 } else { 0 };
             (idle_looks < IDLE_LOOKS_MAX).then_some(())?;
         }
         None

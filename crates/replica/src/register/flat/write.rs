@@ -2,7 +2,7 @@
 
 use fabric::{Flush, Ticket};
 use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier};
-use protocol::{Rank, Replica, ReplicaSet, Write};
+use protocol::{Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use super::Flat;
@@ -24,7 +24,8 @@ const READ_BYTES_MAX: usize = 8 << 10;
 /// The base of a write, and what has been read of it.
 pub struct FlatWrite<'f, 'a> {
     flat: &'f mut Flat<'a>,
-    write: Write,
+    /// `None` if the base has a successor already, so that it can only be answered from.
+    next: Option<Rank>,
     /// The primary and its followers, in the order of the swaps.
     order: [Replica; 3],
     summary: Summary,
@@ -38,7 +39,7 @@ pub struct FlatWrite<'f, 'a> {
 pub enum Raced {
     /// All three replicas have the state, so calls may be answered from it.
     Committed,
-    /// Nothing has been sent, for a box has no room at hand.
+    /// Nothing has been sent, for a box has no room at hand, or the bucket is not at rest.
     Unsent,
     /// The write has not happened, and never will.
     Lost,
@@ -55,15 +56,17 @@ impl<'a> Flat<'a> {
             && !cut::is_announced(self.era, self.bucket)
     }
 
-    /// `None` unless the slots show the bucket at rest.
+    /// What a write has to go on: the state that both followers hold, if a get that began with the call could answer from it.
+    /// The call gets its [`ceiling`](crate::register::ceiling) here, unless it has one.
     #[inline]
-    pub fn write(&mut self) -> Option<FlatWrite<'_, 'a>> {
+    pub fn write(&mut self, ceiling: &mut Option<Rank>) -> Option<FlatWrite<'_, 'a>> {
         let (heard, summaries) = self.heard()?;
-        let write = heard.at_rest()?;
-        let [first, second] = self.group.followers(write.rank.view);
+        *ceiling = ceiling.or(heard.ceiling());
+        let (base, second) = heard.followed((*ceiling)?)?;
+        let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
+        let (order, summary) = ([primary, first, second], summaries[second as usize]);
         let (asked, headers, blobs) = Default::default();
-        let (order, summary) = ([write.primary, first, second], summaries[second as usize]);
-        Some(FlatWrite { flat: self, write, order, summary, asked, headers, blobs })
+        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs })
     }
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
@@ -96,10 +99,16 @@ impl<'a> FlatWrite<'_, 'a> {
         &self.summary
     }
 
-    /// The rank that the next state will have.
+    /// Whether the next state can be made from the base.
     #[inline]
-    pub fn rank(&self) -> Rank {
-        self.write.rank
+    pub fn is_at_rest(&self) -> bool {
+        self.next.is_some()
+    }
+
+    /// Those whose records are needed, the most important first.
+    #[inline]
+    fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
+        self.order.into_iter().rev().take(if self.is_at_rest() { 3 } else { 1 })
     }
 
     /// The replica whose record is believed.
@@ -126,7 +135,7 @@ impl<'a> FlatWrite<'_, 'a> {
         while self.headers[index].is_none() {
             let Some(ticket) = &self.asked[index] else {
                 Head::is_folded(self.flat.slots?[index].head).then_some(())?;
-                self.headers[index] = Some(Header::folded(self.write.base));
+                self.headers[index] = Some(Header::folded(self.summary.rank()));
                 break;
             };
             let bytes = self.flat.answer(replica, ticket).await?;
@@ -155,18 +164,18 @@ impl<'a> FlatWrite<'_, 'a> {
         marks.next().is_none_or(|first| marks.all(|mark| mark == first))
     }
 
-    /// Asks for the base's three records. With `subject`, the value that was written last comes along.
+    /// Asks for the base's records. With `subject`, the value that was written last comes along.
     #[inline]
     pub fn ask_base(&mut self, subject: bool) {
         if subject && self.flat.extent(self.holder()).is_some_and(|it| it.bytes as usize <= READ_BYTES_MAX) {
             self.ask_record(self.holder(), READ_BYTES_MAX);
         }
-        Replica::POSITIONS.into_iter().for_each(|replica| self.ask_record(replica, Header::GUESS_BYTES));
+        self.sources().for_each(|replica| self.ask_record(replica, Header::GUESS_BYTES));
     }
 
     /// The base, unless it has something that the next state would have to carry on or to leave out.
     pub async fn base(&mut self) -> Option<&State> {
-        for replica in Replica::POSITIONS.into_iter().rev() {
+        for replica in self.sources() {
             self.hear_record(replica).await?;
         }
         let base = &self.headers[self.holder() as usize].as_ref()?.state;
@@ -202,8 +211,9 @@ impl<'a> FlatWrite<'_, 'a> {
     /// on the write may have happened. See [`Summary::blind`].
     pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
+        let Some(rank) = self.next else { return Raced::Unsent };
         let author = context.host.random().max(1);
-        let mut state = State { rank: self.write.rank, author, blind, entries, ..State::default() };
+        let mut state = State { rank, author, blind, entries, ..State::default() };
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
         let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
         let Some(mut swap) = self.swap(primary, &state) else { return Raced::Unsent };
