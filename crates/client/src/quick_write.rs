@@ -121,7 +121,7 @@ pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Te
         && terms.waited.is_zero()
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));
     let has_rivals = shared.hot.has_rivals(shared.context(), bucket) || shared.overtaking.has_score(bucket);
-    (is_plain && (!has_rivals || may_watch(shared, terms))).then_some(())?;
+    (is_plain && !replica::trial(b'W') && (!has_rivals || may_watch(shared, terms))).then_some(())?;
     let (turn, _watch) = match shared.queues.take_turn(bucket) {
         Some(turn) => (turn, None),
         // Without rivals, to share the next batch is quicker.
@@ -136,7 +136,7 @@ pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Te
 /// Whether a call waits out others' writes. That pays for one which may need no swap, if its looks need no frames of their own.
 #[inline]
 fn may_watch(shared: &Shared, terms: &Terms) -> bool {
-    matches!(terms.needs, Needs::Nothing | Needs::Versions) && shared.is_busy()
+    matches!(terms.needs, Needs::Nothing | Needs::Versions) && shared.is_busy() && !replica::trial(b'C')
 }
 
 impl<'a> QuickWrite<'a> {
@@ -154,7 +154,7 @@ impl<'a> QuickWrite<'a> {
         let Some(mut flat) = flat else { return Err(Box::new(left)) };
         // A server that never loses knows of no rival, and may be the very one that starves them.
         let mut listens = start.has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
-        let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !listens);
+        let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !listens && !replica::trial(b'K'));
         let (mut idle_looks, mut has_run_at) = (0, None);
         for _ in 0..LOOKS_MAX {
             // For a time to live, any check of the clock will do that is sent after its call began.

@@ -163,6 +163,20 @@ impl<'a> Flat<'a> {
         read: impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy,
         watches: bool,
     ) -> Option<Latest> {
+        if crate::trial(b'T') {
+            let [first, second] = self.group.followers(Default::default());
+            let ask = |it: Replica| read(self.lease(it).reader(), self.sites[it as usize].address, SLOT_BYTES, Flush::Yes);
+            let asked = [ask(first), ask(second)];
+            let other = Slot::from_bytes(self.answer(second, &asked[1]).await?);
+            let one = Slot::from_bytes(self.answer(first, &asked[0]).await?);
+            let summary = other.summary(self.geometry(), self.bucket)?;
+            if one.summary(self.geometry(), self.bucket)?.rank() == summary.rank() && summary.rank().view == Default::default() {
+                let mut slots = [Slot::default(); 3];
+                (slots[first as usize], slots[second as usize]) = (one, other);
+                self.slots = Some(slots);
+                return Some(Latest { committed: Committed(summary.rank()), holder: second, summary, is_at_rest: false });
+            }
+        }
         self.look(read).await?;
         let floor = {
             let (heard, summaries) = self.heard()?;

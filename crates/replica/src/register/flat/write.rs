@@ -219,7 +219,7 @@ impl<'a> FlatWrite<'_, 'a> {
         let Some(mut swap) = self.swap(primary, &state) else { return Raced::Unsent };
         context.stats().primary_swaps += 1;
         // What the copies replace gets its vouchers.
-        [first, second].into_iter().for_each(|follower| self.ask_record(follower, Header::GUESS_BYTES));
+        [first, second].into_iter().filter(|_| !crate::trial(b'P')).for_each(|follower| self.ask_record(follower, Header::GUESS_BYTES));
         let won = self.conclude(primary, &mut swap).await;
         if won == Some(false) {
             context.stats().lost_races += 1;
@@ -253,6 +253,11 @@ impl<'a> FlatWrite<'_, 'a> {
     /// copy that has not ended well.
     async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
         let [_, first, second] = self.order;
+        if crate::trial(b'P') {
+            let (mut one, mut other) = (self.swap(first, state)?, self.swap(second, state)?);
+            let has_won = self.conclude(second, &mut other).await?;
+            return (self.conclude(first, &mut one).await? && has_won).then_some(());
+        }
         self.hear_record(second).await?;
         self.hear_record(first).await?;
         let [one, other] = [first, second].map(|it| self.headers[it as usize].as_ref().map(|it| &it.state));
