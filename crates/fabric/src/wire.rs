@@ -159,6 +159,7 @@ pub enum Refusal {
 
 impl Verb<'_> {
     /// The address and the number of bytes that the verb touches.
+    #[inline]
     pub fn span(&self) -> (u64, usize) {
         match *self {
             Verb::Read { address, length, .. } | Verb::Flush { address, length } => {
@@ -194,6 +195,7 @@ impl Verb<'_> {
         matches!(*self, Verb::Cas { address, .. } if table.contains(&address))
     }
 
+    #[inline]
     pub fn reply_bytes(&self) -> usize {
         match *self {
             Verb::Read { length, .. } => length as usize,
@@ -202,7 +204,7 @@ impl Verb<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, out: &mut Vec<u8>) {
         match *self {
             Verb::Read { address, length, flush } => put_sized(out, READ, flush, address, length),
@@ -212,9 +214,8 @@ impl Verb<'_> {
                 out.extend_from_slice(bytes);
             }
             Verb::Cas { address, expected, new, flush } => {
-                out.put_u64_le(opcode_word(CAS, flush, address));
-                out.put_u64_le(expected);
-                out.put_u64_le(new);
+                let words = [opcode_word(CAS, flush, address), expected, new];
+                out.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
             }
             Verb::Fence => out.put_u64_le(opcode_word(FENCE, Flush::No, 0)),
         }
@@ -234,8 +235,8 @@ fn opcode_word(opcode: u8, flush: Flush, address: u64) -> u64 {
 
 #[inline]
 fn put_sized(out: &mut Vec<u8>, opcode: u8, flush: Flush, address: u64, length: u32) {
-    out.put_u64_le(opcode_word(opcode, flush, address));
-    out.put_u32_le(length);
+    let verb = u128::from(length) << 64 | u128::from(opcode_word(opcode, flush, address));
+    out.extend_from_slice(&verb.to_le_bytes()[..12]);
 }
 
 #[inline]

@@ -7,8 +7,12 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// How long a worker polls after a reply. Replies that are further apart than this do not start polling.
+use fabric::tcp::runnable_threads;
+
+/// How long a worker polls after a reply.
 const POLL_FOR: Duration = Duration::from_micros(150);
+/// Replies that are further apart than this do not start polling. It allows for the time that waking has taken.
+const POLL_WITHIN: Duration = Duration::from_micros(450);
 const CHECK_LOAD_EVERY: Duration = Duration::from_millis(20);
 
 pub struct BusyPoll {
@@ -33,7 +37,7 @@ impl BusyPoll {
 
     pub fn note_reply(&self) {
         let now = Instant::now();
-        if !self.enabled || now - self.replied_at.replace(now) >= POLL_FOR {
+        if !self.enabled || now - self.replied_at.replace(now) >= POLL_WITHIN {
             return;
         }
         if now - self.load_checked_at.get() > CHECK_LOAD_EVERY {
@@ -44,10 +48,4 @@ impl BusyPoll {
             fabric::tcp::stay_awake(POLL_FOR);
         }
     }
-}
-
-/// How many threads of the whole machine are running or ready to run, at this moment.
-fn runnable_threads() -> Option<usize> {
-    let load = std::fs::read_to_string("/proc/loadavg").ok()?;
-    load.split([' ', '/']).nth(3)?.parse().ok()
 }

@@ -125,7 +125,7 @@ impl Heap {
     }
 
     pub fn has_hole(&self, bytes: u32, tier: Tier) -> bool {
-        self.piles[..=tier as usize].iter().any(|pile| pile.best_fit(bytes).is_some())
+        self.piles[..=tier as usize].iter().any(|pile| pile.holes.last().is_some_and(|it| it.0 >= bytes))
     }
 
     /// As few pieces as possible: the largest holes, and then the best fit for the rest.

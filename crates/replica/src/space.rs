@@ -166,11 +166,19 @@ impl Lease {
                 let count = window.min(unseen).min(segments - first);
                 let table =
                     self.link.read(self.plan.segment_word(first), count as usize * 8, Flush::No).await?;
-                let is_held = |word: &u64| matches!(Segment::from_word(*word), Segment::Held(_));
-                (seen, held) = (seen + count, held + layout::words(&table).filter(is_held).count() as u32);
+                for (segment, word) in (first..).zip(layout::words(&table)) {
+                    match Segment::from_word(word) {
+                        Segment::Held(_) => held += 1,
+                        Segment::Ready { tier, room_bytes: room_bytes @ 1.., .. }
+                            if tier <= needed.tier && self.is_sound(word) =>
+                        {
+                            offers.push(Offer { segment, word, tier, room_bytes: room_bytes.into() });
+                        }
+                        _ => {}
+                    }
+                }
+                seen += count;
                 self.heap.borrow_mut().is_crowded = held > seen / 2;
-                let words = (first..).zip(layout::words(&table));
-                offers.extend(words.filter_map(|(segment, word)| self.offer(segment, word, needed.tier)));
                 first = (first + count) % segments;
                 unseen -= count;
                 window = (window * 4).min(16 << 10);
@@ -215,11 +223,8 @@ impl Lease {
     }
 
     /// A damaged word offers nothing, and is left for the sweep to see.
-    fn offer(&self, segment: u32, word: u64, last_tier: Tier) -> Option<Offer> {
-        let Segment::Ready { tier, room_bytes, .. } = Segment::from_word(word) else { return None };
-        let is_sound = Segment::is_plausible(word, &self.plan.geometry, self.link.greeting().lease_slots);
-        let offer = Offer { segment, word, tier, room_bytes: room_bytes.into() };
-        (is_sound && tier <= last_tier && room_bytes > 0).then_some(offer)
+    fn is_sound(&self, word: u64) -> bool {
+        Segment::is_plausible(word, &self.plan.geometry, self.link.greeting().lease_slots)
     }
 
     /// The CAS is flushed, or a power loss would offer the holes again with live records in them.
