@@ -24,6 +24,9 @@ const CLAIM_AFTER_RACES: u32 = 2;
 const CLAIM_ROUND_TRIPS: u32 = 8;
 /// About how long an increment has waited by the time that a combiner has it.
 const POST_ROUND_TRIPS: u32 = 12;
+/// A job's install stands back for this long, for it takes away what others have fetched. Then it goes to the front, for
+/// until it is in, each write of a long line carries a root that keeps growing.
+const INSTALL_ROUND_TRIPS: u32 = 64;
 /// The share of other writes that look for a claim.
 pub const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
@@ -86,6 +89,13 @@ impl Rivals {
 
     fn waited(&self, shared: &Shared, batch: &Batch, now: Time) -> Duration {
         let head_start = shared.context().round_trip.get() * POST_ROUND_TRIPS * u32::from(has_posts(batch));
+        let install_by = |call: &Call| {
+            call.began
+                + shared.context().round_trip.get()
+                    * std::env::var("INST").map_or(INSTALL_ROUND_TRIPS, |it| it.parse().unwrap())
+        };
+        let is_urgent = |call: &Rc<Call>| call.origin == Origin::Install && now > install_by(call);
+        let head_start = if batch.iter().any(is_urgent) { shared.timeout / 2 } else { head_start };
         // An increment that has been posted is as old as its deadline shows.
         let posted = batch.iter().filter(|call| call.origin.has_been_posted());
         let left = posted.map(|call| call.deadline.saturating_sub(now) + shared.post_margin());
@@ -203,7 +213,9 @@ fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
         Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
         // It would go on costing the combiner turns.
         Origin::Unserved => 3,
-        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction => return false,
+        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction | Origin::Install => {
+            return false;
+        }
     };
     call.races.get() >= enough && shared.host().now() < shared.post_by(call.deadline)
 }

@@ -352,9 +352,8 @@ mod tests {
         );
     }
 
-    /// docs/known-issues.md. A string takes this rate, below. Most seeds refuse some writes, just after the set was filled.
+    /// A string takes this rate too, below. The set has just been filled, so its root is large until a job is installed.
     #[test]
-    #[should_panic(expected = "writes have been refused")]
     fn no_write_to_a_large_collection_fails_while_the_deadline_has_eight_round_trips_for_each_server() {
         let flags = "crowd --servers 35 --acts join --members 50000 --round-trip-us 7000 --round-trips 3000";
         for seed in 0..12 {
@@ -362,6 +361,24 @@ mod tests {
             assert!(fortunes.failures.iter().all(|&(_, error)| error == Error::Unavailable), "{fortunes}");
             assert!(fortunes.failures.is_empty(), "writes have been refused: {fortunes}");
         }
+    }
+
+    // TEMPORARY
+    #[test]
+    fn crowd_trial() {
+        let flags = "--servers 35 --acts join --members 50000 --round-trip-us 7000 --round-trips 1000";
+        let mut line = String::new();
+        for seed in 0..12 {
+            let fortunes =
+                Crowd { seed, ..Crowd::parse_from(format!("crowd {flags}").split(' ')) }.gather().unwrap();
+            line += &format!(
+                " {}/{} {:.0};",
+                fortunes.failures.len(),
+                fortunes.waits[&Act::Join].len(),
+                fortunes.wait(Act::Join, 1.0)
+            );
+        }
+        println!("RESULT{line}");
     }
 
     /// If each reader claimed the bucket while it fetched, the median would be 15.

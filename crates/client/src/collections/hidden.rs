@@ -85,11 +85,18 @@ pub struct Hidden {
     pub timeline: Timeline,
     /// Without one, each read and write has the server's timeout.
     pub deadline: Option<Time>,
+    /// That of its writes.
+    pub origin: Origin,
 }
 
 impl Hidden {
     pub fn new(shared: &Rc<Shared>) -> Hidden {
-        Hidden { shared: shared.clone(), timeline: shared.node.map().timeline, deadline: None }
+        Hidden {
+            shared: shared.clone(),
+            timeline: shared.node.map().timeline,
+            deadline: None,
+            origin: Origin::Write,
+        }
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -121,7 +128,7 @@ impl Hidden {
     ) -> Result<T, Error> {
         let terms = Terms {
             needs,
-            origin: Origin::Write,
+            origin: self.origin,
             deadline: self.deadline(),
             recall: None,
             hold: None,

@@ -16,6 +16,7 @@ use tree::{Job, JobId, Listing, Outcome};
 use super::chores::Stored;
 use super::hidden::{GONE, Hidden};
 use super::{chores, tether};
+use crate::call::Origin;
 use crate::collection::{Collection, SITES_MAX, Site, Sites, Sizes};
 use crate::error::Error;
 use crate::shared::Shared;
@@ -161,7 +162,9 @@ impl Steward {
         let (next, was_wanted, was_awaited) = (turn.next, turn.is_wanted, turn.is_awaited);
         // The time is read as the turn runs, which may be after a long wait in line.
         let clock = hidden.clone();
-        let turned = hidden.amend(&self.key, move |old| turn.apply(old, clock.now_ms())).await.inspect_err(
+        let origin = if self.done.is_some() { Origin::Install } else { Origin::Write };
+        let writer = Hidden { origin, ..hidden.clone() };
+        let turned = writer.amend(&self.key, move |old| turn.apply(old, clock.now_ms())).await.inspect_err(
             |&error| {
                 if error == Error::Unknown {
                     office.job.set(Some(next));
