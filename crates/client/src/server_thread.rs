@@ -1,19 +1,22 @@
 //! A [`Server`] on a thread of its own, which takes jobs from other threads.
 
+use std::rc::Rc;
 use std::sync::Mutex;
 use std::thread::ThreadId;
 use std::time::Duration;
 
 use fabric::{LocalFuture, PoolFile};
-use futures::FutureExt;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::config::Config;
 use crate::error::Error;
 use crate::server::Server;
 
-pub type Job = Box<dyn FnOnce(Server) -> LocalFuture<()> + Send>;
+pub type Job = Box<dyn FnOnce(&Server, Running) -> LocalFuture<()> + Send>;
+/// Each job holds a clone. Those whose callers have left must still end before the server does.
+pub type Running = Rc<oneshot::Sender<()>>;
 
+const JOBS_AT_ONCE: usize = 256;
 /// However long the timeout is, dropping a client takes no longer than this.
 const DROP_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -92,6 +95,7 @@ async fn serve(
     report: oneshot::Sender<Result<(), StartError>>,
     mut queue: mpsc::Receiver<Job>,
 ) {
+    if std::env::var_os("T_SPIN").is_some() { fabric::tcp::spin_under_load(); }
     let connect = async {
         let host = fabric::tcp::host(pool)?;
         Ok::<_, StartError>((Server::connect(host.clone(), &pool.addresses(), config).await?, host))
@@ -101,14 +105,13 @@ async fn serve(
         Err(error) => return drop(report.send(Err(error))),
     };
     drop(report.send(Ok(())));
-    // Each job holds a clone. Those whose callers have left must still end before the server does.
-    let (running, mut all_ended) = mpsc::channel::<()>(1);
-    while let Some(job) = queue.recv().await {
-        let running = running.clone();
-        host.spawn(Box::pin(job(server.clone()).map(|()| drop(running))));
+    let (running, all_ended) = oneshot::channel();
+    let (running, mut jobs) = (Running::new(running), Vec::new());
+    while queue.recv_many(&mut jobs, JOBS_AT_ONCE).await > 0 {
+        jobs.drain(..).for_each(|job| host.spawn(job(&server, running.clone())));
     }
     server.wind_down().await;
     drop(running);
-    all_ended.recv().await;
+    let _ = all_ended.await;
     server.close().await;
 }
