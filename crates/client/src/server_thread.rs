@@ -95,7 +95,9 @@ async fn serve(
     report: oneshot::Sender<Result<(), StartError>>,
     mut queue: mpsc::Receiver<Job>,
 ) {
-    if std::env::var_os("T_SPIN").is_some() { fabric::tcp::spin_under_load(); }
+    if std::env::var_os("T_SPIN").is_some() {
+        fabric::tcp::spin_under_load();
+    }
     let connect = async {
         let host = fabric::tcp::host(pool)?;
         Ok::<_, StartError>((Server::connect(host.clone(), &pool.addresses(), config).await?, host))
