@@ -115,6 +115,10 @@ pub struct Args {
     // pinned cores. Off, as pinning wins otherwise (journal/main-job.md). Use it on a machine that does other work.
     #[arg(long, help_heading = LOAD)]
     pub no_pin: bool,
+    /// Let all servers of the load share one `Client` of the library, with so many threads. They get the spare cores
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), help_heading = LOAD)]
+    #[arg(conflicts_with_all = ["gateways", "cluster", "ceiling", "redis", "etcd"])]
+    pub client_threads: Option<u16>,
     /// Each server's cache, such as 64M
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = LOAD)]
     pub cache_bytes: Option<u64>,

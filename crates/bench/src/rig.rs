@@ -59,7 +59,8 @@ impl Rig {
         let mut needs = Needs::of(workload, allowed.len());
         needs.keys *= options.index_factor;
         let gateway_threads = layout.gateways * layout.gateway_threads;
-        let leases = if gateway_threads > 0 { gateway_threads } else { workload.servers };
+        let servers = args.client_threads.map_or(workload.servers, usize::from);
+        let leases = if gateway_threads > 0 { gateway_threads } else { servers };
         let box_bytes = needs.box_bytes(options, leases, (space.f_bavail * space.f_frsize) as f64)?;
 
         let program = options.ppool.clone().map_or_else(std::env::current_exe, std::path::absolute)?;

@@ -13,6 +13,10 @@ use crate::types::TAG_KEYS_MAX;
 pub struct Config {
     /// Every call ends within this time. The default is 2 seconds.
     pub timeout: Duration,
+    /// How many servers a [`Client`](crate::Client) runs, each on a thread of its own. The default is 1. Each has its own cache,
+    /// its own limit on calls, and a lease on every box. A [`Server`](crate::Server) ignores this.
+    // Gain: see journal/client-threads.md. One by default, as a box has only so many leases. Raise it when the thread is busy.
+    pub threads: usize,
     /// The memory for values that are read again and again. A cached value is checked at each get, so it
     /// is never stale.
     pub cache_bytes: usize,
@@ -33,6 +37,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             timeout: Duration::from_secs(2),
+            threads: 1,
             cache_bytes: 32 << 20,
             node_cache: NodeCache::new(256 << 20),
             calls_max: 16 << 10,

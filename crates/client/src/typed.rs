@@ -172,7 +172,7 @@ macro_rules! calls {
                 call: impl FnMut(&mut $type) -> Typed<T> + Send + 'static,
             ) -> Result<T, Error> {
                 let key = key.into_bytes();
-                self.run(async move |server| server.$name(key, call).await).await
+                self.run_on(self.thread_of(&key), async move |server| server.$name(key, call).await).await
             }
         )*}
     };

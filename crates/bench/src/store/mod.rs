@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use etcd::Etcd;
+pub use pool::SharedClient;
 use serde::Serialize;
 
 /// How long a call to a peer or a gateway may take.
