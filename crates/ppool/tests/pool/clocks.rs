@@ -148,10 +148,11 @@ fn an_export_holds_every_key_even_with_no_other_clock_to_go_by() {
 fn a_tie_expires_nothing_early_and_a_lone_server_goes_on_expiring() {
     let pool = pool_with_holds();
     ["meta0", "mender0"].into_iter().for_each(|name| pool.kill(name));
+    // A time to live that began during the tie would count from the later clock.
+    assert!(pool.redis().call(&["SET", "due", "x", "PX", "1"]).is_ok());
     set_wrong_clock(&pool, HOUR_S);
     assert_eq!(succeeds(&mut with_wrong_clock(&pool, pool.command(&["get", "hold:0"]))), "x");
 
-    assert!(pool.redis().call(&["SET", "due", "x", "PX", "1"]).is_ok());
     pool.kill("gateway0");
     // After this, the readings that the dead left behind vouch for nobody.
     sleep(TOLERANCE);
