@@ -32,7 +32,7 @@ Lists have a figure for each run, and the worst is in bold. The other cells give
 | slowest 1% of writes | 302–332 | 148–267 | 77–146 | 25–127 | 1,531–3,389 | 386–480 |
 | **The preload,** s: half of the machines | 8.6–10.9 | | 8.5–12.8 | | 15.7–19.0 | 2.7–3.3 |
 | 90% | 11.0–12.9 | | 10.0–16.3 | | 15.9–19.2 | 3.5–3.9 |
-| the last | 16.0–over 24 | | 12.4–21.8 | | 16.0–19.3 | 3.9–5.6 |
+| the last | 16.0–16.7, and once not in time | | 12.4–21.8 | | 16.0–19.3 | 3.9–5.6 |
 | **The sale,** s for 100,000 calls at each machine's rate: half | 4.8–5.8 | 3.8–4.3 | 74–109 | 39–74 | 12–35 | 3.9–4.2 |
 | 90% | 6.0–7.6 | 5.5–8.0 | 95–155 | 54–95 | 13–39 | 4.5–5.0 |
 | the last | 6.4–11.1 | 6.2–11.0 | 108–224 | 73–149 | 15–41 | 4.7–6.2 |
@@ -55,12 +55,12 @@ A run is void if a machine's preload was not done when the sale began. With unif
 
 - **The last machines were those whose hosts stole most.** Through the library, a machine's rate and its stolen share correlate at -0.89 to -0.95, and the bare verbs have the same tail.
 - **Under load the library is within 1.4 times the limit, and the limit is the network.** Boxes use a sixth of their cores. The rest of a box's machine uses 1.2 to 1.4 cores with 1 in flight and with 64, at 45 and at 100 thousand segments a second.
-  So the tunnels are probably full, though no profile of them was taken. Skew is not the bound: the one run with uniform keys was slower.
+  So the tunnels are probably full, though no profile of them was taken. Skew does not seem to be the bound: the one run with uniform keys was slower.
 - **Servers that do little talk mostly about something else.** With 1 in flight a call needs 2.7 exchanges, and costs 8 to 13. The rest is about 200,000 a second, or 20 for each pair of a server and a box. Which periodic reads those are was not counted.
 - **Cluster clients are furthest from the limit, and they wait.** Half of all cores are idle, no gateway uses 2 of its 8 cores, and the slowest 1% take 30 to 190 times the typical read. All machines end nearly together, which suggests one shared queue.
   The gateway of the hottest keys is the suspect, and that is not traced. 882a5aae did 167 thousand in one run afterwards, with 7,681 failed calls. Its other three runs were void.
 - **The mark is missed, for calls failed with no fault.** In the library's worse run the longest wait of all 24 machines ended with an increment, so the hot counters are the suspect. The failed calls were not traced.
-- **The preload takes three to six times Valkey's,** and writes three copies.
+- **The preload takes about three to six times Valkey's,** and writes three copies.
 
 ## What to do next
 
