@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use crate::pool::{Pool, Shape};
 use crate::run::Run;
 use crate::verdict::{self, Verdict};
-use crate::{Scenario, Settings, bank, card, chaos, pieces, scenarios, word};
+use crate::{Scenario, Settings, bank, card, chaos, collections, pieces, scenarios, word};
 
 /// Runs a scenario, prints its verdicts, and says whether every promise was kept.
 pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bool> {
@@ -39,6 +39,9 @@ pub fn scenario(scenario: Scenario, seed: u64, settings: &Settings) -> Result<bo
         Scenario::Deadlines => (Shape { gateways: 2, ..plain }, scenarios::deadlines),
         Scenario::Card => (Shape { gateways: 1, is_lean: true, ..plain }, card::card),
         Scenario::Bank => (Shape { boxes: 6, gateways: 2, ..plain }, bank::bank),
+        Scenario::Collections => {
+            (Shape { boxes: 4, box_mib: 256, gateways: 3, ..plain }, collections::collections)
+        }
         Scenario::Pieces => (Shape { gateways: 1, menders: 2, ..plain }, pieces::pieces),
     };
     let regions = settings.regions.as_deref().or(testkit::roomy_tmpfs()).unwrap_or(&settings.out);

@@ -57,6 +57,11 @@ fn disks_come_back_empty_old_and_damaged() {
 }
 
 #[test]
+fn no_element_of_a_collection_is_lost_or_doubled_and_no_node_leaks() {
+    torture("collections --rounds 6", &["each element once", "nodes come back"]);
+}
+
+#[test]
 fn majorities_are_lost() {
     torture("chaos --rounds 3 --faults two-out,blackout,blackout-and-loss", &["5 without a majority"]);
 }
