@@ -22,6 +22,14 @@ fn assert_refused(reply: Reply, words: &str) {
     assert!(reply.is_error("ERR") && format!("{reply:?}").contains(words), "{reply:?}");
 }
 
+/// A key that it lacks is then looked for outside its bucket.
+fn has_overflowed(pool: &Pool, tag: &str) -> bool {
+    with_server(pool, async |server| {
+        let found = server.find(format!("{tag}absent").as_bytes()).await.unwrap();
+        layout::is_outlying_rank(server.sight(&found).rank)
+    })
+}
+
 #[test]
 fn a_tag_has_256_keys_and_8_mebibytes_in_its_bucket_and_leaves_room_for_strangers() {
     let pool = start_patient(&[]);
@@ -40,6 +48,14 @@ fn a_tag_has_256_keys_and_8_mebibytes_in_its_bucket_and_leaves_room_for_stranger
     let stranger = tags.next().unwrap();
     assert!(fill(&mut redis, &stranger, 2).is_ok());
     assert_refused(fill(&mut redis, &stranger, 3), "--keys");
+
+    // One more key is too much for a bucket, and so is one more byte.
+    for (tag, [command, key, value]) in neighbours(&pool).zip([["SET", "256", ""], ["APPEND", "0", "v"]]) {
+        assert!(!has_overflowed(&pool, &tag), "{tag} has overflowed too soon");
+        let reply = redis.call(&[command, &format!("{tag}{key}"), value]);
+        assert!(!matches!(reply, Reply::Error(_)), "{command}: {reply:?}");
+        assert!(has_overflowed(&pool, &tag), "{command} has not made {tag} overflow");
+    }
 }
 
 fn patient_pool() -> (Pool, Redis, String) {
