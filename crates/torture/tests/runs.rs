@@ -52,7 +52,14 @@ fn run(args: &str, promises: &[&str], excused: &[&str]) {
     let Output { status, stdout, stderr } = command.output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     let broken = Vec::from_iter(stdout.lines().filter_map(|line| line.strip_prefix("BROKEN ")));
-    let is_excused = |verdict: &&str| excused.iter().any(|promise| verdict.starts_with(promise));
+    // Overload may refuse calls. It may not leave one unknown, or serve none.
+    let has_only_refused = |verdict: &str| {
+        let has_served = !verdict.contains(" 0 reads") && !verdict.contains(" 0 writes");
+        !verdict.starts_with('9') || (has_served && verdict.contains(" 0 unknown"))
+    };
+    let is_excused = |verdict: &&str| {
+        excused.iter().any(|promise| verdict.starts_with(promise)) && has_only_refused(verdict)
+    };
     let has_ended_well = status.code() == Some((!broken.is_empty()).into()) && broken.iter().all(is_excused);
     assert!(has_ended_well, "{args}\n{stdout}{stderr}the record is kept in {}", out.keep().display());
     for promise in ["1, 2", "3", "7", "healed"].iter().chain(promises) {

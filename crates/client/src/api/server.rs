@@ -30,7 +30,7 @@ use crate::transaction::Reading;
 use crate::types::{Condition, Found, Increment, Item, Sight, VALUE_BYTES_MAX};
 use crate::update::{BLOCKED, Needs, Update, VALUE_TOO_LARGE};
 use crate::write::call::Origin;
-use crate::write::dropped::Lasting;
+use crate::write::dropped::{self, Lasting};
 use crate::write::once::Terms;
 use crate::{collections, combine, scan};
 
@@ -570,13 +570,14 @@ impl Server {
         &self.shared.node
     }
 
-    /// Runs `write`, which goes on if this future is dropped.
+    /// Runs `write`, which goes on if this future is dropped, or is not polled for a while. It may hold its bucket's turn.
     async fn to_its_end<T: 'static>(&self, write: impl AsyncFnOnce(&Server) -> T + 'static) -> T {
         if !self.keeps_dropped_writes {
             return write(self).await;
         }
         let server = self.clone();
-        Lasting::new(Box::pin(async move { write(&server).await }), |rest| self.shared.adopt(rest)).await
+        let outcome = dropped::detach(self.shared.host(), async move { write(&server).await });
+        Lasting::new(outcome, |rest| self.shared.adopt(rest)).await
     }
 
     async fn change_key<T: 'static>(

@@ -1,12 +1,12 @@
-//! Writes whose futures were dropped. Each goes on to its end as a task of its own.
+//! Writes whose futures are dropped or left alone. Each goes on to its end as a task of its own.
 
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use fabric::{Host, LocalFuture};
 use futures::StreamExt;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 
 /// Starts tasks for destructors. Those also run while the executor ends, or after it, when the host takes no task.
 pub struct Adopter(mpsc::UnboundedSender<LocalFuture<()>>);
@@ -26,6 +26,22 @@ impl Adopter {
     pub fn adopt(&self, task: LocalFuture<()>) {
         drop(self.0.unbounded_send(task));
     }
+}
+
+/// Begins `write` at once, and leaves the rest to a task. Returns the wait for its outcome.
+pub fn detach<T: 'static>(host: &dyn Host, write: impl Future<Output = T> + 'static) -> LocalFuture<T> {
+    let (sender, outcome) = oneshot::channel();
+    let mut task = Box::pin(async move { drop(sender.send(write.await)) });
+    if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+        host.spawn(task);
+    }
+    Box::pin(async move {
+        match outcome.await {
+            Ok(outcome) => outcome,
+            // The executor has ended.
+            Err(oneshot::Canceled) => std::future::pending().await,
+        }
+    })
 }
 
 /// A future that gives what is left of it to `hand_over`, if it is dropped before its end.

@@ -79,7 +79,8 @@ pub async fn once(
     let untie = |change| untied.map_or(change, |untied| untied.replace(Box::new(|_| ())));
     let mut left = None;
     if let Some(start) = quick_write::start(shared, bucket, &named, &terms) {
-        let quick = QuickWrite { shared, bucket, keys: &named, terms: &terms, change: &mut change, swap_by };
+        let quick =
+            QuickWrite { shared, bucket, keys: &named, terms: &terms, change: &mut change, swap_by, began };
         match quick.run(start).await {
             Ok(outcome) => return unless_blocked(outcome, &named, || untie(change)),
             Err(rest) => left = Some(rest),

@@ -1,5 +1,5 @@
-//! A speed-up for the usual write: one call, on healthy boxes. It runs in its caller's own future, with no
-//! [`Call`](crate::write::call::Call), task or step. Anything else it leaves to [`write`](mod@write), with what it has seen.
+//! A speed-up for the usual write: one call, on healthy boxes. It needs no queued
+//! [`Call`](crate::write::call::Call) and no step. Anything else it leaves to [`write`](mod@write), with what it has seen.
 //!
 //! If another's write is under way, it looks again in each round trip, until that has [absorbed](crate::write::absorb) it, or has made
 //! its condition false, or the bucket is at rest. It neither finishes that write nor claims a turn: both are for a step.
@@ -43,6 +43,7 @@ pub struct QuickWrite<'a> {
     pub change: &'a mut Change,
     /// See [`Call::swap_by`](crate::write::call::Call::swap_by).
     pub swap_by: Time,
+    pub began: Time,
 }
 
 /// Passes the turn on if the caller's future is dropped.
@@ -269,7 +270,10 @@ impl<'a> QuickWrite<'a> {
         }
         let recall = self.terms.recall;
         recall::look(recall.into_iter()).await;
-        let is_in_time = self.shared.host().now() < self.swap_by
+        // The network may have turned out slower than it seemed when the call began.
+        let swap_by =
+            self.swap_by.min(self.shared.swap_by(self.began, self.terms.deadline, self.terms.origin));
+        let is_in_time = self.shared.host().now() < swap_by
             && !made
                 .time_used
                 .is_some_and(|then| is_old(self.shared.context(), then, |_| Default::default()));

@@ -81,6 +81,10 @@ fn each_key_of_a_snapshot_that_valkey_wrote_is_imported_or_named() {
     let mut ours = Wire::connect(&crate::gateway::spawn_gateway(&mut pool, &[]));
     for read in reads.split(',') {
         let expected = theirs.call(read);
-        testkit::eventually(read, || ours.call(read) == expected);
+        testkit::eventually(read, || {
+            let reply = ours.call(read);
+            assert!(reply == expected || reply.starts_with("-UNAVAILABLE"), "{read} gave {reply:.200}");
+            reply == expected
+        });
     }
 }

@@ -137,3 +137,18 @@ fn a_write_that_is_dropped_at_any_point_blocks_no_other() {
         Ok(())
     });
 }
+
+/// As in a buffered stream, whose consumer writes too.
+#[test]
+fn a_write_that_is_polled_once_goes_on_and_blocks_no_other() {
+    play_with_two(async |_, [Caller { server, .. }, _]| {
+        let mut first = Box::pin(server.put("seat", "first"));
+        require(futures::poll!(&mut first).is_pending(), "a put has needed no box")?;
+        said(server.put("seat", "second").await)?;
+        said(first.await)?;
+        require(
+            said(server.get("seat").await)?.is_some_and(|it| it.value == "second"),
+            "the puts are out of order",
+        )
+    });
+}

@@ -39,7 +39,7 @@ pub struct FlatWrite<'f, 'a> {
 pub enum Raced {
     /// All three replicas have the state, so calls may be answered from it.
     Committed,
-    /// Nothing has been sent, for a box has no room at hand, or the bucket is not at rest.
+    /// Nothing has been sent, for a box has turned late or has no room at hand, or the bucket is not at rest.
     Unsent,
     /// The write has not happened, and never will.
     Lost,
@@ -221,7 +221,8 @@ impl<'a> FlatWrite<'_, 'a> {
     /// on the write may have happened. See [`Summary::blind`].
     pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
-        let Some(rank) = self.next else { return Raced::Unsent };
+        let are_prompt = self.flat.sites.iter().all(|site| site.lease.is_prompt());
+        let Some(rank) = self.next.filter(|_| are_prompt) else { return Raced::Unsent };
         let author = context.host.random().max(1);
         let mut state = State { rank, author, blind, entries, ..State::default() };
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
