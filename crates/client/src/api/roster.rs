@@ -61,6 +61,9 @@ struct Peer<C> {
     listed_at: Time,
     /// The last that has been read, with its edition.
     card: Option<(u8, C)>,
+    /// The edition that its pulse has shown since, until a card has been read.
+    unread: Option<u8>,
+    asked_at: Option<Time>,
 }
 
 /// All boxes, in the order in which gateways use them.
@@ -178,7 +181,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         self.show(card, &chosen);
         let cards = self.within_a_beat(asked).await;
         for (id, edition, card) in cards.iter().flatten().filter_map(|it| layout::unseal::<Entry<C>>(it)) {
-            self.peers.entry(id).and_modify(|peer| peer.card = Some((edition, card)));
+            self.peers.entry(id).and_modify(|peer| (peer.card, peer.unread) = (Some((edition, card)), None));
         }
         self.peers.retain(|_, peer| Self::is_recent(Some(peer.listed_at), now));
         let living = self.peers.values().filter(|peer| Self::is_recent(peer.changed_at, now));
@@ -217,9 +220,12 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         strangers.map(|peer| peer.met_at).fold(self.displaced_at, Time::max)
     }
 
-    /// Whether its last beat has shared a box with those of all other gateways for which this holds.
+    /// Whether its last beat has shared a box with those of all other gateways for which this holds, and has given their
+    /// cards as they are now.
     pub fn meets_all(&self) -> bool {
-        self.has_read_most && !self.is_shut_out()
+        let is_outdated =
+            |peer: &Peer<C>| peer.unread.is_some() && Self::is_recent(peer.changed_at, self.beaten_at);
+        self.has_read_most && !self.is_shut_out() && !self.peers.values().any(is_outdated)
     }
 
     /// The outputs of those that end in time, the quickest first.
@@ -254,14 +260,19 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         if pulse.id == 0 || pulse.id == self.own.id {
             return false;
         }
-        let new = Peer { met_at: now, changed_at: None, listed_at: now, card: None };
+        let new =
+            Peer { met_at: now, changed_at: None, listed_at: now, card: None, unread: None, asked_at: None };
         let peer = self.peers.entry(pulse.id).or_insert(new);
         peer.listed_at = now;
         let has_beaten = before.is_some_and(|before| before.id == pulse.id && before.beat != pulse.beat);
-        // Of the boxes that show it, only the quickest is asked.
-        has_beaten
-            && peer.changed_at.replace(now) != Some(now)
-            && peer.card.as_ref().is_none_or(|&(edition, _)| edition != pulse.edition)
+        if has_beaten && peer.changed_at.replace(now) != Some(now) {
+            let is_known = peer.card.as_ref().is_some_and(|&(edition, _)| edition == pulse.edition);
+            peer.unread = (!is_known).then_some(pulse.edition);
+        }
+        // Of the boxes that show it, only the quickest is asked. The pulse may never beat again.
+        peer.unread == Some(pulse.edition)
+            && Self::is_recent(peer.changed_at, now)
+            && peer.asked_at.replace(now) != Some(now)
     }
 
     /// Keeps its place unless somebody has written there. Of two that take one place, one notices and draws again.
