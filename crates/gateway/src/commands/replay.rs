@@ -9,7 +9,7 @@ use client::{Expiry, Update, VALUE_BYTES_MAX};
 use foldhash::HashSet;
 use types::{Order, SortedSet};
 
-use crate::commands::{Action, Keys, Request, hashes, sorted_sets, strings};
+use crate::commands::{Action, Keys, Request, hashes, sorted_sets, streams, strings};
 use crate::draft::{Draft, Fixed};
 use crate::resp::reply::Reply;
 use crate::resp::words::{option_name, parse_integer};
@@ -151,7 +151,6 @@ impl Replay<'_, '_> {
         hashes::count_if_expiring(self.0, key)
     }
 
-    /// Which members lie between two others is defined only if all have one score.
     fn has_one_result(&mut self, request: &Request) -> bool {
         let has_one_score = |set: &SortedSet| {
             let score = |rank: u64| {
@@ -159,9 +158,15 @@ impl Replay<'_, '_> {
             };
             Ok(set.len() < 2 || score(0)? == score(set.len() - 1)?)
         };
+        let verdict = match request.command.name {
+            // Which members lie between two others is defined only if all have one score.
+            "zremrangebylex" => sorted_sets::read(self.0, &request.words[1], has_one_score),
+            // Redis 6.2 keeps a deleted entry pending, and its successors drop it.
+            "xclaim" => streams::claims::names_only_entries(self.0, &request.words),
+            _ => Ok(true),
+        };
         // If it cannot be read, the command says so.
-        request.command.name != "zremrangebylex"
-            || sorted_sets::read(self.0, &request.words[1], has_one_score).unwrap_or(true)
+        verdict.unwrap_or(true)
     }
 
     /// The error names the command, and has its reply.

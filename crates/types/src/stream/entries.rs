@@ -208,7 +208,8 @@ impl<'a> Stream<'a> {
         gather(ids.iter().map(|&id| root.read(*nodes, &key_of(id), read).map(Option::transpose)))?
     }
 
-    pub(super) fn contains(&self, id: Id) -> tree::Result<bool> {
+    /// Whether it has an entry with this id.
+    pub fn contains(&self, id: Id) -> tree::Result<bool> {
         self.collection.root.contains(self.collection.nodes, &key_of(id))
     }
 

@@ -5,7 +5,7 @@ use types::Result as Typed;
 use types::stream::{Claim, Id, Stream, Sweep};
 
 use super::groups::require_group;
-use super::{change, entry, ids};
+use super::{change, entry, ids, read};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply, quoted};
 use crate::resp::words::{option_name, parse_integer, up_to_zero};
@@ -30,11 +30,23 @@ fn claimed(stream: &Stream, ids: Vec<Id>, terms: Claim) -> Typed<Reply> {
     ))
 }
 
+fn named_ids(words: &[Bytes]) -> Vec<Id> {
+    words[5..].iter().map_while(|word| ids::exact(word).ok()).collect()
+}
+
+/// Whether the stream has all entries that this XCLAIM names.
+pub fn names_only_entries(draft: &mut Draft, words: &[Bytes]) -> Result<bool, Reply> {
+    let has_all = |stream: &Stream| {
+        named_ids(words).into_iter().try_fold(true, |has_all, id| Ok(has_all && stream.contains(id)?))
+    };
+    read(draft, &words[1], has_all)
+}
+
 pub fn claim(draft: &mut Draft, words: &[Bytes]) -> Answer {
     require_group(draft, &words[1], &words[2])?;
     let operand = |word: &[u8], what| operand(word, what, "XCLAIM");
     let mut terms = Claim { idle_ms: operand(&words[4], "min-idle-time")?.max(0) as u64, ..Claim::default() };
-    let ids = Vec::from_iter(words[5..].iter().map_while(|word| ids::exact(word).ok()));
+    let ids = named_ids(words);
     let mut rest = words[5 + ids.len()..].iter();
     while let Some(name) = rest.next() {
         let unknown =

@@ -219,6 +219,29 @@ fn a_write_that_may_have_another_result_is_copied_without_the_keys_that_it_reads
     }
 }
 
+/// Redis 6.2 keeps such an entry pending, its successors drop it, and all pass the claim on in the same words.
+#[test]
+fn a_claim_of_a_deleted_entry_is_copied_and_any_other_is_repeated() {
+    for program in peers() {
+        let pair = Pair::start(&program);
+        let follower = pair.follow(&[]);
+        let dumps = || {
+            pair.settle();
+            info(&pair.address, "commandstats").contains("cmdstat_dump")
+        };
+        pair.tell(
+            "XADD x 1-1 f v, XADD x 2-1 f v, XGROUP CREATE x g 0, XREADGROUP GROUP g ada STREAMS x >, \
+             XDEL x 1-1, XCLAIM x g bob 0 2-1",
+        );
+        assert!(!dumps());
+        pair.tell("XCLAIM x g bob 0 1-1");
+        let has_dumped = dumps();
+        follower.stop();
+        pair.assert_equal();
+        assert!(has_dumped);
+    }
+}
+
 #[test]
 fn a_trim_with_a_limit_or_by_members_costs_the_source_no_dump() {
     for program in peers() {
