@@ -12,6 +12,13 @@ pub const VERSION_MIN: u16 = 9;
 pub enum Dialect {
     Redis,
     Valkey,
+    /// Like Redis's, but streams do without the time at which each consumer was last active, so that Redis 7.0 reads them.
+    OlderRedis,
+}
+
+/// The lowest that loses nothing, if the dialect has that.
+fn edition_of(log: &stream::Log, dialect: Dialect) -> u8 {
+    if dialect == Dialect::OlderRedis || log.fits_edition_2() { 2 } else { 3 }
 }
 
 impl Value {
@@ -25,7 +32,8 @@ impl Value {
             Value::SortedSet(_) => (5, VERSION_MIN),
             Value::ExpiringHash(_) if dialect == Dialect::Valkey => (22, 80),
             Value::ExpiringHash(_) => (24, 12),
-            Value::Stream(_) => (19, 10),
+            Value::Stream(log) if edition_of(log, dialect) == 2 => (19, 10),
+            Value::Stream(_) => (21, 11),
             Value::Foreign(kind) | Value::TooLarge(kind) => unreachable!("a pool has no such {kind}"),
         }
     }
@@ -55,7 +63,7 @@ impl Value {
                     pair.iter().for_each(|it| put_string(out, it));
                 });
             }
-            Value::Stream(log) => stream::put(out, log),
+            Value::Stream(log) => stream::put(out, log, edition_of(log, dialect)),
             Value::Foreign(kind) | Value::TooLarge(kind) => unreachable!("a pool has no such {kind}"),
         }
     }

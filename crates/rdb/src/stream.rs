@@ -56,6 +56,12 @@ impl Log {
         Ok(Log { entries: stream.range(.., Order::Ascending, u64::MAX)?, history: stream.history(), groups })
     }
 
+    /// Whether edition 2 can hold it, whose readers take each consumer for last active when it was last seen.
+    pub(crate) fn fits_edition_2(&self) -> bool {
+        let mut consumers = self.groups.iter().flat_map(|group| &group.consumers);
+        consumers.all(|(consumer, _)| consumer.active_ms == Some(consumer.seen_ms))
+    }
+
     pub fn fill(&self, collection: Collection) -> types::Result<()> {
         let mut stream = Stream::open(collection, &|| 0)?;
         let bytes = |entry: &Entry| {
@@ -174,8 +180,8 @@ fn read_group(input: &mut Input<impl Read>, edition: u8) -> Result<Option<Group>
     Ok(unowned.is_empty().then_some(Group { name, progress: Progress { last_id, entries_read }, consumers }))
 }
 
-/// Writes edition 2, the last that Redis 7.0 reads. It lacks only the time at which each consumer was last active.
-pub fn put(out: &mut Vec<u8>, Log { entries, history, groups }: &Log) {
+/// Writes `edition` 2 or 3.
+pub fn put(out: &mut Vec<u8>, Log { entries, history, groups }: &Log, edition: u8) {
     put_each(out, &Vec::from_iter(entries.chunks(NODE_ENTRIES)), |out, entries| {
         put_string(out, &bytes_of(entries[0].id));
         put_string(out, &node_of(entries));
@@ -185,7 +191,7 @@ pub fn put(out: &mut Vec<u8>, Log { entries, history, groups }: &Log) {
         put_id(out, id);
     }
     put_length(out, history.entries_added);
-    put_each(out, groups, |out, group| put_group(out, group, history));
+    put_each(out, groups, |out, group| put_group(out, group, history, edition));
 }
 
 fn node_of(entries: &[Entry]) -> Vec<u8> {
@@ -210,7 +216,7 @@ fn node_of(entries: &[Entry]) -> Vec<u8> {
     node.finish()
 }
 
-fn put_group(out: &mut Vec<u8>, Group { name, progress, consumers }: &Group, history: &History) {
+fn put_group(out: &mut Vec<u8>, Group { name, progress, consumers }: &Group, history: &History, edition: u8) {
     put_string(out, name);
     put_id(out, progress.last_id);
     // A client may set any count, but Redis 8.10 refuses a whole snapshot for one that is too high.
@@ -225,6 +231,9 @@ fn put_group(out: &mut Vec<u8>, Group { name, progress, consumers }: &Group, his
     put_each(out, consumers, |out, (consumer, pending)| {
         put_string(out, &consumer.name);
         out.extend(consumer.seen_ms.to_le_bytes());
+        if edition >= 3 {
+            out.extend(consumer.active_ms.unwrap_or(u64::MAX).to_le_bytes());
+        }
         put_each(out, pending, |out, it| out.extend(bytes_of(it.id)));
     });
 }
@@ -245,7 +254,7 @@ fn no_group_is_written_as_having_read_more_than_was_added() {
     };
     for (kept, written) in [(Some(7), Some(3)), (Some(2), Some(2)), (None, None)] {
         let mut bytes = Vec::new();
-        put(&mut bytes, &log(kept));
+        put(&mut bytes, &log(kept), 2);
         assert_eq!(
             read(&mut Input { source: &bytes[..], room: Some(Room(u64::MAX)) }, 2).unwrap(),
             Some(log(written))

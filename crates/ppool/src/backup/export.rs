@@ -36,7 +36,7 @@ pub struct ExportArgs {
     /// Write a snapshot that Redis and Valkey load
     #[arg(long)]
     rdb: bool,
-    /// Write hashes with fields that expire as Valkey 9 reads them, and not as Redis does
+    /// Write it for Valkey: hashes with fields that expire in its form, and streams with each consumer's active time
     #[arg(long, requires = "rdb")]
     valkey: bool,
 }
@@ -44,7 +44,7 @@ pub struct ExportArgs {
 pub fn export(ExportArgs { args, file, rdb, valkey }: ExportArgs) -> Result<()> {
     let path = std::path::absolute(&file)?;
     ensure!(!path.exists(), "{} exists; remove it or choose another name", path.display());
-    let dialect = rdb.then_some(if valkey { Dialect::Valkey } else { Dialect::Redis });
+    let dialect = rdb.then_some(if valkey { Dialect::Valkey } else { Dialect::OlderRedis });
     let (stop, mut attempts) = (Stop::on_signals()?, 0);
     loop {
         attempts += 1;

@@ -49,7 +49,7 @@ impl<'a> Output<'a> {
         match self {
             Output::Own(writer) => writer.into_inner().expect("a panic aborts").finish().map(|_| None),
             Output::Redis(writer) => Ok(writer.into_inner().expect("a panic aborts").finish()?.map(|only| match only {
-                Dialect::Redis => "some fields of hashes expire, so only Redis 7.4 and later load it; for Valkey, give --valkey",
+                Dialect::Redis | Dialect::OlderRedis => "some fields of hashes expire, so only Redis 7.4 and later load it; for Valkey, give --valkey",
                 Dialect::Valkey => "some fields of hashes expire, so only Valkey 9 and later load it",
             })),
         }

@@ -86,6 +86,32 @@ fn each_side_restores_what_the_other_has_dumped() {
 }
 
 #[test]
+fn a_dump_keeps_when_each_consumer_was_last_active() {
+    let Some(program) = peers().pop() else { return };
+    let pair = Pair::start(&program);
+    let mut ours = pair.pool.redis();
+    let stream = "XADD x 1-1 f v,XGROUP CREATE x g 0,XGROUP CREATECONSUMER x g idle,XREADGROUP GROUP g ada STREAMS x >";
+    patiently(&mut ours, stream.split(',').map(words));
+    let described = |redis: &mut Redis, key: &str| {
+        let fields = items(patiently(redis, [words(&format!("XINFO STREAM {key} FULL"))]).remove(0));
+        items(items(fields.last().unwrap().clone()).remove(0)).pop().unwrap()
+    };
+    let first = described(&mut ours, "x");
+    eventually("ada has been seen since she was active", || {
+        patiently(&mut ours, [words("XCLAIM x g ada 0 9-9")]);
+        described(&mut ours, "x") != first
+    });
+    let (original, payload) =
+        (described(&mut ours, "x"), text(patiently(&mut ours, [words("DUMP x")]).remove(0)));
+    let has_active_times = program.contains("valkey");
+    for mut to in [ours].into_iter().chain(has_active_times.then(|| pair.theirs())) {
+        let restore = vec!["RESTORE".into(), "y".into(), "0".into(), payload.clone(), "REPLACE".into()];
+        assert!(patiently(&mut to, [restore])[0].is_ok());
+        assert_eq!(described(&mut to, "y"), original);
+    }
+}
+
+#[test]
 fn a_bad_restore_gets_the_answer_of_redis_and_changes_nothing() {
     let Some(program) = peers().pop() else { return };
     let pair = Pair::start(&program);
