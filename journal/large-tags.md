@@ -64,4 +64,15 @@ A child that is lost amid a split may still get such a value back from its paren
 - **The two replicas are fenced and no quorum,** so the mender writes without agreement, and a crash between its two swaps leaves the higher state to win. The seq leaps as in a salvage, so no version falls.
 - **A walk that fails now keeps the partition closed,** and is tried again. A tag's bucket that is damaged is quarantined instead, and waits for a salvage.
 
-**What is left.** Three replicas are a quorum even if two are trusted. Such a partition serves at once and never forks, so there is no moment at which to amend it. To close it first would change the rule of quorums.
+## Reunions
+
+Three replicas were a quorum even if two were trusted. Such a partition served at once and never forked, so there was no moment at which to amend it.
+
+| option | against |
+|---|---|
+| Amend it while it serves | A key reads as absent and then comes back, and the amendment drops a value that was written meanwhile. |
+| Fork it | The replica that is given up may have the only copy of a write. |
+| Servers refuse tagged keys until all three have caught up | Each kind of call needs the rule, and a full box would keep those keys closed. |
+| The three are no quorum until the mender has made a fork's walk (kept) | After a restore or `recover-map`, such a partition stays closed for one read of its slots. |
+
+The argument for a quorum of three had always assumed that at most one has forgotten, so the rule now says what the comment did. Catching up needs a quorum too, and so waits without a rule of its own.

@@ -6,8 +6,10 @@
 //! After `recover-map` a disk may pass, and yet be [one that a lost map has left behind](Membership::await_comparison). That is not believed.
 //!
 //! A disk that an operator has trusted may not. Before it is believed, history [forks](Fork): the third replica is given up.
+//! Two such disks may both lack a write, so they serve beside the third only after a [`Reunion`].
 
 use crate::membership::Membership;
+use crate::rank::Generation;
 use crate::replica::{Replica, ReplicaSet};
 
 /// Proof that two replicas of a partition serve, and that the third is not waited for.
@@ -82,6 +84,46 @@ impl Fork {
         membership.members().minus(self.pair).iter().for_each(|replica| membership.forget(replica));
         membership.begin_generation();
     }
+}
+
+/// Proof that nobody can write to three replicas of which several are [trusted](crate::Status::Trusted).
+///
+/// All three may lack a state on which a state of another bucket rests. As in a [`Fork`], they are no quorum until the mender
+/// has made up for that. But they keep all that any of them has.
+#[derive(Debug, PartialEq)]
+pub struct Reunion(Generation);
+
+impl Reunion {
+    /// `None` if none is due, or if some replica is not `present` or not fenced yet.
+    pub fn shown_by(membership: &Membership, present: ReplicaSet) -> Option<Reunion> {
+        let at_rest = present & membership.fenced_at(membership.generation());
+        (membership.awaits_reunion() && at_rest.without(Replica::Incoming).len() == 3)
+            .then_some(Reunion(membership.generation()))
+    }
+
+    /// Lets the three serve. Returns false, and changes nothing, if any may have restarted since the proof.
+    pub fn end(self, membership: &mut Membership) -> bool {
+        let holds = membership.generation() == self.0;
+        holds.then(|| membership.reunite()).is_some()
+    }
+}
+
+#[test]
+fn two_trusted_replicas_are_a_quorum_with_the_third_only_after_a_reunion() {
+    let mut membership = Membership::new(Default::default());
+    let serves = |it: &Membership| crate::service::serves(it, ReplicaSet::ALL, ReplicaSet::EMPTY);
+    let trust = |membership: &mut Membership, replica| {
+        membership.restart(replica);
+        membership.trust(replica);
+        Replica::POSITIONS.into_iter().for_each(|it| membership.fence(it, membership.generation()));
+        Reunion::shown_by(membership, ReplicaSet::ALL)
+    };
+    assert!(trust(&mut membership, Replica::A).is_none() && serves(&membership));
+    let overtaken = trust(&mut membership, Replica::B).expect("all are fenced");
+    let reunion = trust(&mut membership, Replica::B).expect("all are fenced");
+    assert!(!overtaken.end(&mut membership) && !serves(&membership));
+    assert!(reunion.end(&mut membership) && serves(&membership));
+    assert!(trust(&mut membership, Replica::A).is_some() && !serves(&membership));
 }
 
 #[test]

@@ -14,6 +14,7 @@ pub struct Group {
     unchecked: ReplicaSet,
     fenced: ReplicaSet,
     moving: Option<Replica>,
+    awaits_reunion: bool,
 }
 
 impl Group {
@@ -28,6 +29,7 @@ impl Group {
             unchecked: ReplicaSet::EMPTY,
             fenced: membership.fenced_at(membership.generation()),
             moving: membership.moving().map(|moving| moving.position),
+            awaits_reunion: membership.awaits_reunion(),
         }
     }
 
@@ -98,11 +100,11 @@ impl Group {
     /// Whether `set` has, for every committed state, a replica that helped to commit it and still remembers.
     ///
     /// A committed state was on two positions. Two active positions include one of those. All three positions
-    /// include both, and at most one has forgotten.
+    /// include both, and at most one has forgotten. Where two may have, they first need a [`Reunion`](crate::Reunion).
     #[inline]
     pub fn is_quorum(self, set: ReplicaSet) -> bool {
         let positions = self.positions_in(set);
-        (positions & self.active).len() >= 2 || positions.len() == 3
+        (positions & self.active).len() >= 2 || (positions.len() == 3 && !self.awaits_reunion)
     }
 
     /// Whether there are three replicas, and all are active.

@@ -68,7 +68,7 @@ pub mod voters;
 pub mod witness;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
-pub use belief::{Belief, Fork};
+pub use belief::{Belief, Fork, Reunion};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};
 pub use evidence::{Evidence, Lack, Notes};

@@ -82,6 +82,8 @@ pub struct Membership {
     moving: Option<Move>,
     /// See [`Membership::await_comparison`].
     uncompared: ReplicaSet,
+    /// A [`Reunion`](crate::Reunion) has ended since a replica was last marked as trusted.
+    is_reunited: bool,
     /// How often an operator has had buckets salvaged.
     salvages: u32,
     /// The latest time at which that has been, in milliseconds since 1970.
@@ -98,6 +100,7 @@ impl Membership {
             fenced: PerReplica([generation; 4]),
             moving: None,
             uncompared: ReplicaSet::EMPTY,
+            is_reunited: false,
             salvages: 0,
             salvaged_at_ms: 0,
         }
@@ -141,6 +144,18 @@ impl Membership {
     /// The replicas that are [`Status::Trusted`].
     pub fn trusted(&self) -> ReplicaSet {
         ReplicaSet::of(|replica| matches!(self.status[replica], Status::Trusted { .. }))
+    }
+
+    /// Whether all replicas together may lack an answered state, and nobody has made up for that: see [`Reunion`](crate::Reunion).
+    #[inline]
+    pub fn awaits_reunion(&self) -> bool {
+        !self.is_reunited && self.trusted().len() >= 2
+    }
+
+    /// Only for the proof [`Reunion`](crate::Reunion).
+    pub(crate) fn reunite(&mut self) {
+        self.is_reunited = true;
+        self.begin_generation();
     }
 
     /// See [`Membership::await_comparison`].
@@ -194,6 +209,7 @@ impl Membership {
     pub fn trust(&mut self, replica: Replica) {
         if replica != Replica::Incoming {
             self.status[replica] = Status::Trusted { since: self.generation };
+            self.is_reunited = false;
         }
     }
 

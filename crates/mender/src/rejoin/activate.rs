@@ -1,8 +1,10 @@
 //! The changes of the map on either side of catching up: fences before, and activation after.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use layout::{BoxId, Map, Partition, PartitionId};
-use protocol::{Belief, Fork, Membership, Replica, ReplicaSet};
+use protocol::{Belief, Fork, Membership, Replica, ReplicaSet, Reunion};
 use replica::board;
 
 use crate::boxes::session::Standing;
@@ -48,7 +50,28 @@ async fn fence(leader: &Leader<'_>) -> Result<(), Setback> {
 }
 
 pub async fn run(leader: &Leader<'_>) -> Setback {
-    leader.each_round(async || activate(leader).await).await
+    leader.each_round(async || reunite(leader).await.and(activate(leader).await)).await
+}
+
+async fn reunite(leader: &Leader<'_>) -> Result<(), Setback> {
+    let shown = leader.node.map();
+    let due = |(id, it): (_, &Partition)| {
+        it.membership
+            .awaits_reunion()
+            .then(|| Some((id, Reunion::shown_by(&it.membership, leader.present(it))?)))?
+    };
+    let mut reunions = BTreeMap::from_iter(shown.each_partition().filter_map(due));
+    if reunions.is_empty() {
+        return Ok(());
+    }
+    let walked = Box::pin(write_off(leader, &Vec::from_iter(reunions.keys().copied()))).await;
+    let end = |map: &mut Map| {
+        let ends = |id: &&PartitionId| {
+            reunions.remove(id).is_some_and(|it| it.end(&mut map.partition_mut(**id).membership))
+        };
+        walked.iter().filter(ends).count() > 0
+    };
+    leader.publish(end).await
 }
 
 async fn activate(leader: &Leader<'_>) -> Result<(), Setback> {

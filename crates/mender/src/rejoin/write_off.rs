@@ -1,6 +1,6 @@
 //! Before a trusted disk serves without the third replica, the commit notes of what that loses are erased. The operator has
 //! accepted that loss, and such a note would keep its bucket closed. The same walk finds the [`Outliers`], whose tags may have
-//! lost the way to them.
+//! lost the way to them. That alone is what a [`Reunion`](protocol::Reunion) needs.
 
 use std::cell::RefCell;
 
@@ -57,12 +57,17 @@ async fn walk(leader: &Leader<'_>, partition: PartitionId) -> Result<(), Error> 
         to_search.extend(found.into_iter().flatten());
         outliers.gather(leader, to_search).await?;
     }
-    outliers.mark_in_fork(leader, partition).await
+    outliers.mark_while_closed(leader, partition).await
 }
 
 /// Returns the bucket if it may have an outlying key.
 async fn erase(step: &Step) -> Result<Option<Bucket>, Fault> {
     recover::erase_given_up_notes(step).await?;
+    step.insist_on(step.reachable());
+    step.hear_all().await;
+    if !step.judge(|heard| heard.sound() | heard.damaged()).includes(step.group().members() & positions()) {
+        return Err(Fault::Silent);
+    }
     let mut summaries = step.group().members().iter().filter_map(|replica| step.summary(replica));
     Ok(summaries.any(|it| it.outlying).then_some(step.bucket))
 }

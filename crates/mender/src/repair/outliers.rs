@@ -1,4 +1,4 @@
-//! What a salvage or a [`Fork`] must know of the [outlying](layout::Geometry::has_left) keys of tags that lose states. Their own buckets are
+//! What a salvage, a [`Fork`] or a [`Reunion`](protocol::Reunion) must know of the [outlying](layout::Geometry::has_left) keys of tags that lose states. Their own buckets are
 //! sound, but no call finds them without their tag's overflow flag, or past a former value of theirs that has survived.
 //!
 //! Only a walk over the partition tells which there are. It comes before the bucket serves again, and after a fenced map has
@@ -12,7 +12,7 @@ use layout::{
     Bucket, Departures, Entry, Fingerprint, Geometry, PartitionId, Role, State, TagHash, WriteId,
     has_overflowed,
 };
-use protocol::{Fork, Growth, Replica, Stuck};
+use protocol::{Fork, Growth, Replica, ReplicaSet, Stuck};
 use replica::{Error, Fault, Step, recover, register};
 
 use crate::election::leader::Leader;
@@ -62,8 +62,8 @@ impl Outliers {
         Ok(())
     }
 
-    /// Makes the buckets of their tags show that they have left, in a partition that is forking and so serves nobody.
-    pub async fn mark_in_fork(&self, leader: &Leader<'_>, partition: PartitionId) -> Result<(), Error> {
+    /// Makes the buckets of their tags show that they have left, in a partition that is no quorum and so serves nobody.
+    pub async fn mark_while_closed(&self, leader: &Leader<'_>, partition: PartitionId) -> Result<(), Error> {
         let (geometry, growth) = (&leader.node.geometry, leader.node.map().partition(partition).growth);
         let homes = BTreeSet::from_iter(self.0.keys().flat_map(|&tag| homes(geometry, growth, TagHash(tag))));
         let amend =
@@ -73,12 +73,12 @@ impl Outliers {
 
     async fn amend(&self, step: &Step) -> Result<(), Fault> {
         let (membership, group) = (step.partition().membership, step.group());
-        let pair = group.members().without(Replica::Incoming);
-        if !Fork::is_under_way(&membership) || !group.fenced().includes(pair) {
+        let is_closed = Fork::is_under_way(&membership) || membership.awaits_reunion();
+        if !is_closed || !group.fenced().includes(group.members().without(Replica::Incoming)) {
             return Err(Fault::Silent);
         }
-        let (holder, top) = read_members(step).await?.into_iter().next().unzip();
-        let (top, heard) = (top.unwrap_or_default(), step.heard());
+        let (holders, states): (Vec<_>, Vec<_>) = read_members(step).await?.into_iter().unzip();
+        let (top, heard) = (states.into_iter().next().unwrap_or_default(), step.heard());
         if heard.lowest_open_view().generation != group.generation() {
             return Err(Stuck::OldMap.into());
         }
@@ -95,8 +95,9 @@ impl Outliers {
             let seq = membership.seq_after_loss(top.rank.seq);
             return register::overwrite(step, &heard, None, seq, next).await;
         }
-        // It must not serve as it is, so it waits for a salvage.
-        let spoiled = holder.filter(|_| heard.damaged().is_empty()).map_or(heard.damaged(), Into::into);
+        // It must not serve as it is, so it waits for a salvage. One sound replica is no quorum.
+        let spared = holders.into_iter().rfind(|&it| heard.sound().contains(it));
+        let spoiled = (heard.sound() | heard.damaged()).minus(spared.map_or(ReplicaSet::EMPTY, Into::into));
         for replica in spoiled.minus(heard.quarantined()).iter() {
             recover::quarantine(step, replica).await?;
         }

@@ -169,11 +169,12 @@ fn a_damaged_bucket_of_a_fork_hides_no_outlying_key() {
     });
 }
 
-/// Three replicas are a quorum though none is active, so they serve without a fork.
+/// All three boxes run, so history does not fork.
 #[test]
-#[should_panic(expected = "a scan lists a key that no get finds")]
 fn two_trusted_disks_that_have_lost_a_flag_leave_no_outlying_key_behind() {
-    play_on_seeds(1, overflow_at_the_third_key, async |pool, caller| {
-        sell_a_seat(pool, &caller, Missed::Overflow, 2).await?.trust(pool, &caller.server, 2).await
-    });
+    for missed in [Missed::Overflow, Missed::Departure, Missed::Lift] {
+        play_on(overflow_at_the_third_key, async move |pool, caller| {
+            sell_a_seat(pool, &caller, missed, 2).await?.trust(pool, &caller.server, 2).await
+        });
+    }
 }
