@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Server, ValueKind};
+use client::{Database, Server, ValueKind};
 use fabric::PoolFile;
 use former::{Header, Key, Region, Trust};
 use layout::PoolId;
@@ -216,7 +216,9 @@ fn read(old: &former::Pool, job: &Job, mut take: impl FnMut(Vec<Entry>) -> bool)
     let (mut batch, mut goes_on) = (Gathering::new(1, CALLS_IN_FLIGHT_MAX), true);
     while goes_on && let Some(partition) = job.next_partition(old.partitions()) {
         old.walk(partition, |Key { name, value, kind, expires_at_ms }| {
-            let entry = Entry { key: name.into(), value: value.into(), kind: ValueKind(kind), expires_at_ms };
+            // Those formats had only one database.
+            let key = Database::FIRST.key(&name);
+            let entry = Entry { key, value: value.into(), kind: ValueKind(kind), expires_at_ms };
             goes_on = batch.add(entry).is_none_or(|entries| take(entries) && !job.is_stopped());
             goes_on
         })?;

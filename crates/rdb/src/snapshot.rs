@@ -160,7 +160,7 @@ impl<R: Read> Reader<R> {
     }
 }
 
-/// Writes a snapshot of database 0, with the lowest version that has all its types.
+/// Writes a snapshot, with the lowest version that has all its types.
 pub struct Writer<W> {
     output: W,
     dialect: Dialect,
@@ -168,6 +168,7 @@ pub struct Writer<W> {
     /// Of all that follows the header.
     digest: Digest,
     buffer: Vec<u8>,
+    database: u64,
 }
 
 impl<W: Write + Seek> Writer<W> {
@@ -179,7 +180,16 @@ impl<W: Write + Seek> Writer<W> {
             version: VERSION_MIN,
             digest: Digest::new(Crc64Redis),
             buffer: vec![DATABASE, 0],
+            database: 0,
         })
+    }
+
+    /// For the keys that follow. It begins with database 0, and may come back to any.
+    pub fn select(&mut self, database: u64) {
+        if std::mem::replace(&mut self.database, database) != database {
+            self.buffer.push(DATABASE);
+            crate::input::put_length(&mut self.buffer, database);
+        }
     }
 
     pub fn add(&mut self, name: &[u8], expires_at_ms: Option<u64>, value: &Value) -> io::Result<()> {

@@ -449,8 +449,11 @@ impl Server {
     /// One page of keys, and the cursor of the next. Start with 0, and stop when 0 comes back.
     ///
     /// A scan sees each key that is present throughout, once, also while the index grows. `count` is a hint, and a page may be empty.
+    /// It lists the keys of all [databases](crate::Database).
     pub async fn scan(&self, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Error> {
-        scan::page_of_keys(&self.shared, cursor, count, self.deadline()).await
+        let (next, mut keys) = scan::page_of_keys(&self.shared, cursor, count, self.deadline()).await?;
+        keys.retain(|key| crate::Database::of(key).is_some());
+        Ok((next, keys))
     }
 
     /// As [`Server::scan`], for the keys that have deadlines.

@@ -13,11 +13,11 @@ use std::io::{Read, Write};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
-use client::{KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
+use client::{Database, KEY_BYTES_MAX, VALUE_BYTES_MAX, ValueKind};
 use crc_fast::{CrcAlgorithm, Digest};
 
 const MAGIC: &[u8; 8] = b"PPOOLEXP";
-/// Earlier versions are the same, but 2 has no collections, and 1 only strings.
+/// Earlier versions are the same, but 2 has no collections and only database 0, and 1 only strings.
 const VERSION: u32 = 3;
 const END: u32 = u32::MAX;
 const KIND_SHIFT: u32 = 24;
@@ -110,7 +110,11 @@ pub fn entries(input: impl Read) -> Result<impl Iterator<Item = Result<Entry>>> 
         (1..=VERSION).contains(&version),
         "this export has version {version} and this ppool reads up to version {VERSION}; use the ppool that wrote it"
     );
-    Ok(std::iter::from_fn(move || reader.next_entry().transpose()))
+    let in_database = move |entry: Entry| match version {
+        ..3 if !Database::is_bare(&entry.key) => Entry { key: Database::FIRST.key(&entry.key), ..entry },
+        _ => entry,
+    };
+    Ok(std::iter::from_fn(move || reader.next_entry().map(|it| it.map(in_database)).transpose()))
 }
 
 struct Reader<R> {

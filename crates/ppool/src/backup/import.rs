@@ -34,7 +34,7 @@ pub struct ImportArgs {
     #[command(flatten)]
     args: Args,
     file: PathBuf,
-    /// Import a Redis snapshot without the keys that a pool cannot hold, such as those of other databases. Each of those is named
+    /// Import a Redis snapshot without the keys that a pool cannot hold, such as the values of modules. Each of those is named
     #[arg(long)]
     leave_out_unfit: bool,
     /// Go on where an import of this file into this pool has stopped. The keys that it had stored are not written again

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use client::ValueKind;
 use client::internal::{Assembler, root_of};
+use client::{Database, ValueKind};
 use rdb::{Dialect, Value};
 use types::Collection;
 
@@ -91,10 +91,13 @@ impl Share<'_, '_> {
             Output::Own(writer) => writer.lock().expect("a panic aborts").append(&mut self.block),
             Output::Redis(writer) => {
                 let mut writer = writer.lock().expect("a panic aborts");
-                Ok(self
-                    .keys
-                    .drain(..)
-                    .try_for_each(|(it, value)| writer.add(&it.key, it.expires_at_ms, &value))?)
+                for (entry, value) in self.keys.drain(..) {
+                    // A snapshot has no place for the pool's settings.
+                    let Some((database, name)) = Database::of(&entry.key) else { continue };
+                    writer.select(database.number().into());
+                    writer.add(name, entry.expires_at_ms, &value)?;
+                }
+                Ok(())
             }
         }
     }

@@ -18,6 +18,8 @@ pub struct Source {
     pub has_large_collections: bool,
     /// A key that has expired deletes the pool's key of that name.
     pub replaces_with_expired: bool,
+    /// `follow` copies only database 0.
+    pub is_for_follow: bool,
 }
 
 impl Source {
@@ -44,6 +46,7 @@ impl Source {
             is_from_redis,
             has_large_collections: false,
             replaces_with_expired: false,
+            is_for_follow: false,
         })
     }
 
@@ -70,7 +73,7 @@ impl Source {
         (&self.file).rewind()?;
         let input = BufReader::with_capacity(256 << 10, &self.file);
         let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
-            true => Box::new(redis_snapshot::entries(input, leave)?),
+            true => Box::new(redis_snapshot::entries(input, self.is_for_follow, leave)?),
             false => Box::new(file::entries(input)?),
         };
         Ok(entries)

@@ -31,14 +31,14 @@ impl Snapshot {
     /// It changes nothing.
     pub fn survey(args: &FollowArgs, file: File) -> Result<Snapshot> {
         let mut source = Source::of(file.try_clone()?)?;
-        source.replaces_with_expired = true;
+        (source.replaces_with_expired, source.is_for_follow) = (true, true);
         let count = backup::name_unfit_keys(&mut source, args.leave_out_unfit)?;
         let (held, hashers, fleeting) = Default::default();
         let mut snapshot = Snapshot { source, count, held, hashers, fleeting };
         (&file).rewind()?;
         let mut reader = backup::reader(BufReader::new(&file))?;
         while let Some(rdb::Key { database, name, expires_at_ms, value }) = reader.next_key()? {
-            if database != 0 {
+            if database != 0 || !client::Database::is_bare(&name) {
                 continue;
             }
             let (key, mut standing) = (Bytes::from(name), Standing::of(&value, expires_at_ms));

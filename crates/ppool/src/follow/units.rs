@@ -110,13 +110,18 @@ impl Gatherer {
                 .writes
                 .push(Write::new(words).or_else(|words| keys_of(&words).map(Write::copy_of))?),
         }
+        let is_bare = |write: &Write| write.keys().all(|key| client::Database::is_bare(key));
+        ensure!(
+            self.gathered.writes.last().is_none_or(is_bare),
+            "it has written a key that begins as the pool's keys of other databases do; rename that key there"
+        );
         Ok((!self.is_in_transaction).then(|| std::mem::take(&mut self.gathered)))
     }
 
     fn check_database(&self, command: &[u8], database: u64) -> Result<()> {
         ensure!(
             database == 0 || self.leaves_out,
-            "it has run {} in database {database}, and a pool has only database 0; see --leave-out-unfit",
+            "it has run {} in database {database}, and only database 0 is followed; see --leave-out-unfit",
             command.escape_ascii()
         );
         Ok(())

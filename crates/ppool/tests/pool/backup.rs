@@ -176,7 +176,11 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     let address = free_address();
     let flags =
         ["--bind", "127.0.0.1", "--port", address.rsplit(':').next().unwrap(), "--dir", &pool.path("")];
-    pool.spawn_server("redis", Command::new("redis-server").args(flags), &address);
+    pool.spawn_server(
+        "redis",
+        Command::new("redis-server").args(flags).args(["--databases", "17"]),
+        &address,
+    );
     Redis::connect(&address).write(0..500, 0, 300);
     let long = "v".repeat(5000);
     let mut theirs = Wire::connect(&address);
@@ -185,7 +189,7 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
         "SET count -12 => +OK \n SET hold x PXAT 9000000000000 => +OK \n SET packed {long} => +OK
          HSET cart seat 7 row a => :2 \n HSET wide f {long} => :1 \n SETRANGE huge 2000000 x => :2000001
          RPUSH queue a => :1 \n SADD fans a => :1 \n XADD log 1-1 f v => $3 1-1
-         SELECT 1 => +OK \n SET elsewhere 1 => +OK \n SAVE => +OK"
+         SELECT 16 => +OK \n SET elsewhere 1 => +OK \n SAVE => +OK"
     ));
 
     let file = pool.path("dump.rdb");
@@ -208,7 +212,7 @@ fn a_redis_snapshot_is_imported_whole_unless_keys_may_be_left_out() {
     for key in ["huge", "elsewhere"] {
         assert!(report.contains(&format!("cannot take \"{key}\"")), "{report}");
     }
-    for line in ["imported 765 keys", "other than 0: 1", "1 MiB: 1"] {
+    for line in ["imported 765 keys", "above 15: 1", "1 MiB: 1"] {
         assert!(report.contains(line), "{report}");
     }
     pool.redis().verify(0..500, 0, 300);
