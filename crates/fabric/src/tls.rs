@@ -9,6 +9,8 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
@@ -16,6 +18,7 @@ pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::directory::create_directory;
 use crate::private_file::{read_private, write_private};
+use crate::reloaded::Reloaded;
 
 /// A certificate with this name is good for a box at any address, so a pool can grow without a new one. Which box
 /// it is, the handshake proves.
@@ -69,8 +72,11 @@ impl TlsFiles {
         })
     }
 
+    /// New connections get a renewed certificate within a second.
     pub fn acceptor(&self) -> Result<TlsAcceptor, TlsError> {
-        let chain = about(&self.certificate, || certificates(&self.certificate))?;
+        let files = self.clone();
+        let identity =
+            Reloaded::new(vec![self.certificate.clone(), self.key.clone()], move || files.identity())?;
         about(&self.key, || {
             // Given P-384, rustls has a client that began with X25519 start again. That costs it a round trip, and
             // several times the work. Every client of TLS 1.3 must know P-256.
@@ -79,11 +85,17 @@ impl TlsFiles {
             let config = rustls::ServerConfig::builder_with_provider(provider.into())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_single_cert(
-                    chain,
-                    PrivateKeyDer::from_pem_slice(read_private(&self.key)?.as_bytes())?,
-                )?;
+                .with_cert_resolver(Arc::new(Identity(identity)));
             Ok(Arc::new(config).into())
+        })
+    }
+
+    /// Fails unless the key is the certificate's.
+    fn identity(&self) -> Result<CertifiedKey, TlsError> {
+        let chain = about(&self.certificate, || certificates(&self.certificate))?;
+        about(&self.key, || {
+            let key = PrivateKeyDer::from_pem_slice(read_private(&self.key)?.as_bytes())?;
+            Ok(CertifiedKey::from_der(chain, key, &provider())?)
         })
     }
 
@@ -99,6 +111,20 @@ impl TlsFiles {
                 .with_no_client_auth();
             Ok(Arc::new(config).into())
         })
+    }
+}
+
+struct Identity(Reloaded<CertifiedKey>);
+
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Identity")
+    }
+}
+
+impl ResolvesServerCert for Identity {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.current())
     }
 }
 
@@ -150,7 +176,7 @@ pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 /// Fails unless rustls can show this chain of certificates, and sign for it with this key. Both are PEM files.
 pub fn check_identity(chain: &Path, key: &Path) -> Result<(), Box<dyn Error + Send + Sync>> {
     let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<_, _>>()?;
-    rustls::sign::CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_file(key)?, &provider())?;
+    CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_file(key)?, &provider())?;
     Ok(())
 }
 

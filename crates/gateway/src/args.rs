@@ -36,13 +36,14 @@ pub struct Args {
     // keeps the cores busy, and loses if other work runs on them. Turn it on for a gateway with cores of its own.
     #[arg(long, value_name = "CORE")]
     pub pin_from: Option<usize>,
-    /// A file with the password for AUTH. Without it, $PPOOL_PASSWORD is used if it is set
+    /// A file with the password of the user `default`, or several, one on each line. It is read again when it changes.
+    /// Without it, $PPOOL_PASSWORD is used if it is set
     // Gain, not measured: only those with the password are clients. Off, because a gateway then listens on loopback
     // only. Set one to listen beyond that, or to keep other local users out. No journal entry covers the choice; see
     // SECURITY.md, and journal/gateway-limits.md for guessing.
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
-    /// Serve clients over TLS only, with this certificate chain (PEM)
+    /// Serve clients over TLS only, with this certificate chain (PEM). A renewed one needs no restart
     // With the next. Gain: the password and the data cross the network encrypted. Off, because it needs your own
     // certificate. It cost about 15% of the throughput of pipelined GETs, in two short runs before format 5. Turn it on
     // for clients on other machines. No journal entry; see docs/redis.md.

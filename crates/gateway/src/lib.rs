@@ -10,6 +10,8 @@
 //! | `commands` | What each command does. |
 //! | `store` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `presence`, `claim`, `worker`, `shared`, `helpers`, `args` | What the connections of one thread share, and what all threads do. |
+//! | `users` | Who may log in, and what each may do. |
+//! | `setting` | A gateway's copy of what the pool keeps for all gateways. |
 //! | `draft` | The keys as a command sees and changes them. |
 //! | `patience` | Whether a client still waits for its replies. |
 //! | `limits` | Bounds on memory and on calls in flight. |
@@ -35,10 +37,12 @@ mod patience;
 mod presence;
 mod pubsub;
 mod resp;
+mod setting;
 mod shared;
 mod stats;
 mod store;
 mod threads;
+mod users;
 mod worker;
 
 pub use crate::args::{Args, Order};

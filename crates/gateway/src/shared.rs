@@ -17,6 +17,7 @@ use crate::stats::activity::Activity;
 use crate::stats::meters::Meters;
 use crate::threads::demand::Demand;
 use crate::threads::homes::Homes;
+use crate::users::Users;
 
 /// Enough for any command on one or two keys.
 const WORKSPACE_BYTES_MIN: usize = 6 << 20;
@@ -59,7 +60,7 @@ impl ThreadMemory {
 }
 
 pub struct Shared {
-    pub password: Option<String>,
+    pub users: Users,
     pub guesses: Guesses,
     pub allow_flush: bool,
     pub is_patient: bool,

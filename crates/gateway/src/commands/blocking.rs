@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use types::{End, Order};
 
-use super::{lists, scores, sorted_sets};
+use super::{databases, lists, scores, sorted_sets};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply};
 
@@ -85,7 +85,7 @@ fn pop_first(draft: &mut Draft, words: &[Bytes], pop: impl Fn(&mut Draft, &[Byte
     let (last, keys) = words[1..].split_last().expect("its arity has been checked");
     timeout(last)?;
     let Some(key) = keys.iter().find(|key| draft.contains(key)) else { return Ok(Reply::NilArray) };
-    let mut items = vec![Reply::Bulk(key.clone())];
+    let mut items = vec![Reply::Bulk(databases::name_of(key))];
     match pop(draft, &[words[0].clone(), key.clone()])? {
         Reply::Array(couple) => items.extend(couple),
         element => items.push(element),

@@ -19,7 +19,7 @@ const FIXED_SETTINGS: [(&str, &str); 7] = [
     ("appendonly", "yes"),
     ("appendfsync", "always"),
     ("save", ""),
-    ("databases", "1"),
+    ("databases", "16"),
     ("maxmemory", "0"),
     ("maxmemory-policy", "noeviction"),
     ("proto-max-bulk-len", "1048576"),

@@ -30,7 +30,7 @@ pub fn send(draft: &mut Draft, command: &str, words: &[Bytes], effects: &[Effect
         }
         named.iter().for_each(|&(class, event)| draft.send_event(class, event, key));
         let may_set_deadline = named.is_empty() && own.is_none_or(|(_, event)| event == "set");
-        if !after.is_present && before.is_present && !command.starts_with("rename") {
+        if !after.is_present && before.is_present && !command.starts_with("rename") && command != "move" {
             draft.send_event(GENERIC, "del", key);
         } else if may_set_deadline && after.deadline_ms.is_some() && after.deadline_ms != before.deadline_ms {
             draft.send_event(GENERIC, "expire", key);
@@ -54,6 +54,7 @@ fn own_event(command: &str, words: &[Bytes], Effect { key, after, .. }: &Effect)
         _ if stores && !after.is_present => return None,
         "persist" | "getex" if after.is_present && after.deadline_ms.is_none() => (GENERIC, "persist"),
         "rename" | "renamenx" => (GENERIC, if is_first { "rename_from" } else { "rename_to" }),
+        "move" => (GENERIC, if is_first { "move_from" } else { "move_to" }),
         "copy" => (GENERIC, "copy_to"),
         "restore" => (GENERIC, command),
         "set" | "setnx" | "setex" | "psetex" | "getset" | "mset" | "msetex" | "msetnx" | "bitop" => {

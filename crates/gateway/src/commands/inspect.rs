@@ -1,8 +1,11 @@
 //! CLIENT, ROLE, SLOWLOG and HOTKEYS: who is connected to this gateway, and what they do.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use fabric::Time;
 
+use super::databases::name_in;
 use super::kill::kill;
 use super::local::client_name;
 use super::name_at;
@@ -98,14 +101,16 @@ fn describe_client(session: &Session, client: &Client, now: Time) -> String {
         _ => 'N',
     };
     format!(
-        "id={} addr={} name={} age={} idle={} flags={} db=0 cmd={} user=default\n",
+        "id={} addr={} name={} age={} idle={} flags={} db={} cmd={} user={}\n",
         client.id,
         client.address,
         String::from_utf8_lossy(&client.name()),
         now.saturating_sub(client.connected_at).as_secs(),
         client.idle_for(now).as_secs(),
         flag,
+        client.database.load(Relaxed),
         name_at(client.last_command()).unwrap_or("NULL"),
+        String::from_utf8_lossy(&client.user()),
     )
 }
 
@@ -132,7 +137,7 @@ pub fn slow_log(session: &mut Session, words: &[Bytes]) -> Answer {
 
 fn describe_slow_command(entry: SlowCommand) -> Reply {
     let name = Reply::bulk(name_at(entry.label.command).unwrap_or("(invalid)"));
-    let key = entry.label.first_key.map(|key| Reply::bulk(key.into_vec()));
+    let key = entry.label.first_key.map(|key| Reply::bulk(name_in(&key).to_vec()));
     Reply::Array(vec![
         Reply::Integer(entry.number as i64),
         Reply::Integer((entry.unix_ms / 1000) as i64),
@@ -148,7 +153,7 @@ pub fn hot_keys(session: &mut Session, words: &[Bytes]) -> Answer {
         return Err(Reply::wrong_arity("hotkeys"));
     }
     let hottest = session.shared().activity.hottest_keys().into_iter().take(entry_count(words.get(1))?);
-    let pairs =
-        hottest.flat_map(|(key, commands)| [Reply::bulk(key.into_vec()), Reply::Integer(commands as i64)]);
+    let pairs = hottest
+        .flat_map(|(key, commands)| [Reply::bulk(name_in(&key).to_vec()), Reply::Integer(commands as i64)]);
     Ok(Reply::Pairs(pairs.collect()))
 }

@@ -28,7 +28,9 @@ pub fn kill(session: &mut Session, filters: &[Bytes]) -> Answer {
                 b"master" | b"primary" | b"replica" | b"slave" => doomed.clear(),
                 _ => return Err(Reply::error(format!("ERR Unknown client type '{}'", quoted(kind)))),
             },
-            (b"user", [_, user]) if user == "default" => {}
+            (b"user", [_, user]) if shared.users.find(user).is_some() => {
+                doomed.retain(|it| it.user() == user)
+            }
             (b"user", [_, user]) => return Err(Reply::error(format!("ERR No such user '{}'", quoted(user)))),
             (b"skipme", [_, answer]) => spares_itself = is_first_of(["yes", "no"], answer)?,
             _ => return Err(Reply::SYNTAX),

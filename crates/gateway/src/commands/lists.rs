@@ -62,7 +62,7 @@ pub fn pop_any(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let (keys, is_left, count) = collections::multi_pop(words, ENDS)?;
     let Some(key) = keys.iter().find(|key| draft.contains(key)) else { return Ok(Reply::NilArray) };
     let elements = change(draft, key, |list| list.pop(end(is_left), count))?;
-    Ok(Reply::Array(vec![Reply::Bulk(key.clone()), Reply::Array(bulks(elements))]))
+    Ok(Reply::Array(vec![Reply::Bulk(super::databases::name_of(key)), Reply::Array(bulks(elements))]))
 }
 
 /// LMOVE, or without its options RPOPLPUSH.

@@ -4,17 +4,16 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use client::internal::Stamp;
-use subtle::ConstantTimeEq;
 
+use super::{acl, settings};
 use crate::resp::reply::{Answer, Protocol, Reply, integer, quoted};
 use crate::resp::words::{lowercase, parse_integer};
-use crate::shared::Shared;
 use crate::store::session::Session;
+use crate::users::{DEFAULT, UNREADABLE, Users};
 
 pub const NO_AUTH: Reply = Reply::fixed_error("NOAUTH Authentication required.");
 pub const WRONG_PASSWORD: Reply =
     Reply::fixed_error("WRONGPASS invalid username-password pair or user is disabled.");
-pub const NO_SUCH_DATABASE: Reply = Reply::fixed_error("ERR DB index is out of range");
 const HELLO_WITHOUT_AUTH: Reply = Reply::fixed_error(
     "NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>",
 );
@@ -66,10 +65,6 @@ pub fn wait_for_disks(session: &mut Session, words: &[Bytes]) -> Answer {
     Ok(Reply::Array(vec![Reply::Integer(1), wait(session, &words[1..])?]))
 }
 
-pub fn select(_: &mut Session, words: &[Bytes]) -> Answer {
-    if integer(&words[1])? == 0 { Ok(Reply::OK) } else { Err(NO_SUCH_DATABASE) }
-}
-
 pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
     session.quitting = true;
     Ok(Reply::OK)
@@ -77,7 +72,7 @@ pub fn quit(session: &mut Session, _: &[Bytes]) -> Answer {
 
 /// What AUTH or HELLO offers.
 pub struct Credentials<'a> {
-    user: &'a [u8],
+    pub user: &'a [u8],
     password: &'a [u8],
 }
 
@@ -85,7 +80,7 @@ impl Credentials<'_> {
     pub fn of_auth(words: &[Bytes]) -> Result<Credentials<'_>, Reply> {
         match words {
             [_] => Err(Reply::wrong_arity("auth")),
-            [_, password] => Ok(Credentials { user: b"default", password }),
+            [_, password] => Ok(Credentials { user: DEFAULT, password }),
             [_, user, password] => Ok(Credentials { user, password }),
             _ => Err(Reply::SYNTAX),
         }
@@ -95,17 +90,18 @@ impl Credentials<'_> {
         Hello::parse(words)?.credentials.ok_or(HELLO_WITHOUT_AUTH)
     }
 
-    pub fn are_right(&self, shared: &Shared) -> bool {
-        let matches = |password: &String| password.as_bytes().ct_eq(self.password).into();
-        self.user == b"default" && shared.password.as_ref().is_none_or(matches)
+    pub fn are_right(&self, users: &Users) -> bool {
+        users.find(self.user).is_some_and(|user| user.accepts(self.password))
     }
 }
 
-/// Must come before a local command runs. A password waits for its turn among the [guesses](crate::limits::guesses), as a
-/// stranger's does, and a wrong one fails here.
-pub async fn check_guess(session: &mut Session, name: &str, words: &[Bytes]) -> Result<(), Reply> {
+/// Must come before a local command runs. It reads the users if the command needs them. A password waits for its turn among
+/// the [guesses](crate::limits::guesses), as a stranger's does, and a wrong one fails here.
+pub async fn prepare(session: &mut Session, name: &str, words: &[Bytes]) -> Result<(), Reply> {
     let offered = match name {
-        _ if session.shared().password.is_none() => return Ok(()),
+        _ if needs_users(name, words) => {
+            return settings::read_anew(&session.store, &session.shared().users.roll, UNREADABLE).await;
+        }
         "auth" => Credentials::of_auth(words),
         "hello" => Credentials::of_hello(words),
         _ => return Ok(()),
@@ -114,18 +110,36 @@ pub async fn check_guess(session: &mut Session, name: &str, words: &[Bytes]) -> 
     if std::mem::take(&mut session.is_from_lobby) {
         return Ok(());
     }
-    let peer: SocketAddr =
-        session.client().address.parse().expect("a gateway with a password serves sockets");
     let shared = session.shared();
-    let check = shared.guesses.check(peer.ip(), || credentials.are_right(shared));
+    if credentials.user != DEFAULT {
+        settings::read_anew(&session.store, &shared.users.roll, UNREADABLE).await?;
+    } else if shared.users.passwords.is_none() {
+        return Ok(());
+    }
+    // A simulated client has no address.
+    let Ok(peer) = session.client().address.parse::<SocketAddr>() else { return Ok(()) };
+    let check = shared.guesses.check(peer.ip(), || credentials.are_right(&shared.users));
     let no_turn = "UNAVAILABLE too many passwords from this address wait for their check; try again";
     let is_right =
         Box::pin(session.store.wait(session.store.worker.now(), check, Reply::fixed_error(no_turn))).await?;
-    if is_right { Ok(()) } else { Err(WRONG_PASSWORD) }
+    if is_right {
+        return Ok(());
+    }
+    shared.users.denials.add_wrong_password(credentials.user, session.client().summary());
+    Err(WRONG_PASSWORD)
+}
+
+fn needs_users(name: &str, words: &[Bytes]) -> bool {
+    let names_user = |pair: &[Bytes]| pair[0].eq_ignore_ascii_case(b"user") && pair[1] != DEFAULT;
+    match name {
+        "acl" => acl::reads_users(words),
+        "client" => words[1].eq_ignore_ascii_case(b"kill") && words.windows(2).any(names_user),
+        _ => false,
+    }
 }
 
 pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
-    if words.len() == 2 && session.shared().password.is_none() {
+    if words.len() == 2 && session.shared().users.passwords.is_none() {
         return Err(Reply::fixed_error(
             "ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?",
@@ -135,10 +149,9 @@ pub fn auth(session: &mut Session, words: &[Bytes]) -> Answer {
 }
 
 fn log_in(session: &mut Session, credentials: Credentials) -> Answer {
-    if !credentials.are_right(session.shared()) {
-        return Err(WRONG_PASSWORD);
-    }
-    session.authenticated = true;
+    let login =
+        session.shared().users.log_in(credentials.user, credentials.password).ok_or(WRONG_PASSWORD)?;
+    session.log_in(login);
     Ok(Reply::OK)
 }
 

@@ -3,6 +3,7 @@
 //! A command on keys is one function over a [`Draft`], whether it runs alone, folded with its
 //! neighbours in a pipeline, or inside MULTI. It may run several times, so it touches nothing else.
 
+pub mod acl;
 mod algebra;
 mod bits;
 pub mod blocking;
@@ -11,6 +12,7 @@ pub mod cluster;
 mod collections;
 mod conditions;
 pub mod config;
+pub mod databases;
 mod dump;
 mod events;
 pub mod expiry;
@@ -31,9 +33,11 @@ mod objects;
 pub mod pubsub;
 mod ranges;
 pub mod replay;
+pub mod rights;
 mod scores;
 pub mod scripts;
 mod sets;
+pub mod settings;
 mod sort;
 pub mod sorted_sets;
 mod streams;
@@ -42,9 +46,10 @@ mod subcommand;
 mod unsupported;
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use client::Database;
 use types::End::{Back, Front};
 use types::Order::{Ascending, Descending};
 
@@ -55,6 +60,7 @@ use self::expiry::Clock;
 pub use self::gaps::check_supported;
 use self::geo::search::{Operands, search};
 use self::ranges::By;
+use self::rights::{PLAIN, Scope};
 use self::scripts::{Binding, Naming};
 pub use self::subcommand::{bad_subcommand, check_subcommand};
 use crate::draft::Draft;
@@ -79,6 +85,8 @@ pub struct Command {
     pub arity: i64,
     pub action: Action,
     waits: Option<Waits>,
+    /// It may change the user, the rights or the database of the commands behind it.
+    pub switches: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +126,10 @@ pub enum Keys {
     /// All but the first, which names an operation.
     FromSecond,
     FirstTwo,
+    /// As in COPY: the same, but the second may be of another database.
+    Copied,
+    /// As in MOVE: the first, and the same name in another database, which is added to the words.
+    Moved,
     /// The last is a timeout.
     AllButLast,
     /// The first says how many of those after it are keys.
@@ -145,7 +157,7 @@ pub enum Keys {
 }
 
 const fn command(name: &'static str, arity: i64, action: Action) -> Command {
-    Command { name, arity, action, waits: None }
+    Command { name, arity, action, waits: None, switches: false }
 }
 
 const fn read(name: &'static str, arity: i64, run: OnKeys) -> Command {
@@ -163,6 +175,16 @@ const fn script(name: &'static str, writes: bool, naming: Naming) -> Command {
 impl Command {
     fn is_about_channels(&self) -> bool {
         ["subscribe", "publish", "pubsub"].iter().any(|end| self.name.ends_with(end))
+    }
+
+    /// Anybody may send it, whatever the rules say.
+    pub fn needs_no_login(&self) -> bool {
+        matches!(self.name, "auth" | "hello" | "quit" | "reset")
+    }
+
+    const fn switching(mut self) -> Command {
+        self.switches = true;
+        self
     }
 
     const fn blocking(mut self, waits: Waits) -> Command {
@@ -226,7 +248,8 @@ pub static COMMANDS: &[Command] = &[
     read("object", -2, objects::object).with_keys(Keys::Second),
     write("rename", 3, strings::rename).on_keys(1),
     write("renamenx", 3, strings::rename_if_absent).on_keys(1),
-    write("copy", -3, objects::copy).with_keys(Keys::FirstTwo),
+    write("copy", -3, databases::copy).with_keys(Keys::Copied),
+    write("move", 3, databases::move_key).with_keys(Keys::Moved),
     read("dump", 2, dump::dump),
     write("restore", -4, dump::restore),
     write("expire", -3, |draft, words| expiry::expire(draft, words, Clock::SECONDS)),
@@ -454,12 +477,13 @@ pub static COMMANDS: &[Command] = &[
     command("echo", 2, Action::Local(local::echo)),
     command("time", 1, Action::Local(local::time)),
     command("info", -1, Action::Local(info::info)),
-    command("hello", -1, Action::Local(local::hello)),
-    command("auth", -2, Action::Local(local::auth)),
+    command("hello", -1, Action::Local(local::hello)).switching(),
+    command("auth", -2, Action::Local(local::auth)).switching(),
+    command("acl", -2, Action::Local(acl::acl)).switching(),
     command("role", 1, Action::Local(inspect::role)),
     command("wait", 3, Action::Local(local::wait)),
     command("waitaof", 4, Action::Local(local::wait_for_disks)),
-    command("select", 2, Action::Local(local::select)),
+    command("select", 2, Action::Local(databases::select)).switching(),
     command("client", -2, Action::Local(inspect::client)),
     command("slowlog", -2, Action::Local(inspect::slow_log)),
     command("hotkeys", -1, Action::Local(inspect::hot_keys)),
@@ -469,12 +493,14 @@ pub static COMMANDS: &[Command] = &[
     command("readonly", 1, Action::Local(cluster::acknowledge)),
     command("readwrite", 1, Action::Local(cluster::acknowledge)),
     command("asking", 1, Action::Local(cluster::acknowledge)),
-    command("reset", 1, Action::Reset),
+    command("reset", 1, Action::Reset).switching(),
     command("quit", -1, Action::Local(local::quit)),
 ];
 
 /// No command that is answered without the pool needs more. Each word can cost work and memory in its reply.
 const LOCAL_WORDS_MAX: usize = 128;
+/// A user may have so many rules.
+const ACL_WORDS_MAX: usize = 2048;
 
 pub fn find(name: &[u8]) -> Option<&'static Command> {
     static BY_NAME: LazyLock<HashMap<&[u8], &Command, foldhash::fast::RandomState>> =
@@ -511,7 +537,8 @@ fn keys_of(words: &[Bytes]) -> Answer {
     find(&words[0]).ok_or(Reply::fixed_error("ERR Invalid command specified"))?;
     let bad_arity = |_| Reply::fixed_error("ERR Invalid number of arguments specified for command");
     let request = Request::new(words.to_vec()).map_err(bad_arity)?;
-    match Vec::from_iter(request.keys().cloned().map(Reply::Bulk)) {
+    let named = request.keys().take(if request.command.name == "move" { 1 } else { usize::MAX });
+    match Vec::from_iter(named.map(databases::name_of).map(Reply::Bulk)) {
         _ if request.writes().is_none() => Err(Reply::fixed_error("ERR The command has no key arguments")),
         keys if keys.is_empty() && !request.is_script() => {
             Err(Reply::fixed_error("ERR Invalid arguments specified for command"))
@@ -527,10 +554,10 @@ fn describe(command: &Command) -> Reply {
             let access = if writes { "write" } else { "readonly" };
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
             match keys {
-                Keys::First => (vec![access], [1; 3]),
+                Keys::First | Keys::Moved => (vec![access], [1; 3]),
                 Keys::Second => (vec![access], [2, 2, 1]),
                 Keys::FromSecond => (vec![access], [2, -1, 1]),
-                Keys::FirstTwo => (vec![access], [1, 2, 1]),
+                Keys::FirstTwo | Keys::Copied => (vec![access], [1, 2, 1]),
                 Keys::Every { step } => (vec![access], [1, last, step as i64]),
                 Keys::AllButLast => (vec![access], [1, -2, 1]),
                 Keys::Numbered | Keys::NumberedSecond | Keys::NumberedPairs | Keys::Streams => {
@@ -555,13 +582,15 @@ fn describe(command: &Command) -> Reply {
     Reply::Array(fields.chain(positions.map(Reply::Integer)).chain(empty).collect())
 }
 
-/// A known command with the right number of words.
+/// A known command with the right number of words. Its keys are [as they are stored](databases).
 #[derive(Clone)]
 pub struct Request {
     pub command: &'static Command,
     pub words: Vec<Bytes>,
     /// Present once a script has been [bound](Request::bind).
     pub binding: Option<Binding>,
+    /// Only a script may have one.
+    pub scope: Option<Arc<Scope>>,
 }
 
 impl Request {
@@ -569,12 +598,14 @@ impl Request {
         let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
         let count = words.len() as i64;
         if matches!(command.action, Action::Local(_) | Action::Scripts)
-            && words.len() > LOCAL_WORDS_MAX
+            && words.len() > if command.name == "acl" { ACL_WORDS_MAX } else { LOCAL_WORDS_MAX }
             && !command.is_about_channels()
         {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
-            Ok(Request { command, words, binding: None })
+            let mut request = Request { command, words, binding: None, scope: None };
+            databases::place_new(&mut request);
+            Ok(request)
         } else {
             Err(Reply::wrong_arity(command.name))
         }
@@ -609,7 +640,8 @@ impl Request {
             Some(Keys::First) => (&words[1..2], 1, None),
             Some(Keys::Second) => (&words[2..words.len().min(3)], 1, None),
             Some(Keys::FromSecond) => (&words[2..], 1, None),
-            Some(Keys::FirstTwo) => (&words[1..3], 1, None),
+            Some(Keys::FirstTwo | Keys::Copied) => (&words[1..3], 1, None),
+            Some(Keys::Moved) => (&words[1..], 2, None),
             Some(Keys::Numbered) => (numbered(1), 1, None),
             Some(Keys::NumberedPairs) => (strings::numbered_pairs(words).unwrap_or_default().0, 2, None),
             Some(Keys::FirstAndNumbered) => (numbered(2), 1, Some(&words[1])),
@@ -628,6 +660,12 @@ impl Request {
             None => (&words[..0], 1, None),
         };
         before.into_iter().chain(run.iter().step_by(step))
+    }
+
+    /// With those of a WATCH.
+    pub fn all_keys(&self) -> impl Iterator<Item = &Bytes> {
+        let watched = if matches!(self.command.action, Action::Watch) { &self.words[1..] } else { &[] };
+        self.keys().chain(watched)
     }
 
     /// Of its command in [`COMMANDS`].
@@ -719,7 +757,12 @@ impl Request {
                 let binding = self.binding.as_ref().expect("a script is bound before it runs");
                 draft.move_time_on();
                 let access = if writes { Access::Write } else { Access::Read };
-                scripts::run(draft, binding, naming, &self.words, access, call_from_script)
+                let scope = self.scope.as_deref().unwrap_or(&PLAIN);
+                let mut database = scope.database;
+                let call = |draft: &mut Draft, access, words| {
+                    call_from_script(draft, access, words, scope, &mut database)
+                };
+                scripts::run(draft, binding, naming, &self.words, access, call)
             }
         })
     }
@@ -767,8 +810,14 @@ pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, 
     Ok(replies)
 }
 
-/// A [`scripts::Call`].
-fn call_from_script(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Answer {
+/// See [`scripts::run`]. A SELECT changes `database` for the rest of the script.
+fn call_from_script(
+    draft: &mut Draft,
+    access: Access,
+    words: Vec<Bytes>,
+    scope: &Scope,
+    database: &mut Database,
+) -> Answer {
     if access == Access::Read
         && let Some(Action::Keyed { writes: true, .. }) = find(&words[0]).map(|command| command.action)
     {
@@ -784,13 +833,20 @@ fn call_from_script(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Ans
     if command.name == "memory" && words.get(1).is_some_and(|word| !word.eq_ignore_ascii_case(b"usage")) {
         return Err(subcommand::bad_subcommand("memory", &words[1], &["usage"]));
     }
-    let Ok(request) = Request::new(words) else {
+    let Ok(mut request) = Request::new(words) else {
         return Ok(Reply::fixed_error("ERR Wrong number of args calling Redis command from script"));
     };
+    databases::place(&mut request, *database);
+    if let Err(denial) = scope.check(&request, *database) {
+        return Ok(denial);
+    }
     match (request.command.name, &request.words[..]) {
         ("ping", [_]) => Ok(Reply::Status("PONG")),
         ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
-        ("select", [_, database]) if database == "0" => Ok(Reply::OK),
+        ("select", [_, number]) => Ok(Reply::of(databases::parse(number).map(|chosen| {
+            *database = chosen;
+            Reply::OK
+        }))),
         ("ping", _) => Ok(Reply::wrong_arity("ping")),
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))

@@ -32,22 +32,9 @@ pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
     }))
 }
 
-pub fn copy(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    let (from, to, mut replaces, mut options) = (&words[1], &words[2], false, words[3..].iter());
-    while let Some(option) = options.next() {
-        match &option_name(option)[..] {
-            b"replace" => replaces = true,
-            b"db" if integer(options.next().ok_or(Reply::SYNTAX)?)? == 0 => {}
-            b"db" => return Err(Reply::error(format!("{}the pool has only database 0", collections::LIMIT))),
-            _ => return Err(Reply::SYNTAX),
-        }
-    }
-    if from == to {
-        return Err(Reply::fixed_error("ERR source and destination objects are the same"));
-    }
-    let Some(value) = draft.get(from).filter(|_| replaces || !draft.contains(to)) else {
-        return Ok(false.into());
-    };
+/// Returns whether there was something to copy.
+pub fn copy(draft: &mut Draft, from: &Bytes, to: &Bytes) -> Result<bool, Reply> {
+    let Some(value) = draft.get(from) else { return Ok(false) };
     if value.kind == ValueKind::COLLECTION {
         // Two roots must share neither nodes nor an id.
         let contents = collections::read(draft, from, |collection| collection.contents())?;
@@ -56,7 +43,7 @@ pub fn copy(draft: &mut Draft, words: &[Bytes]) -> Answer {
     } else {
         draft.store(to, value);
     }
-    Ok(true.into())
+    Ok(true)
 }
 
 /// The name that Redis has for a collection of this type and length.

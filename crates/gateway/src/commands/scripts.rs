@@ -7,13 +7,16 @@
 //! [`Reply::Deferred`]. Then the slow lane runs it again in a process of its own, under [`WIDE`] limits. One that
 //! uses a key which its draft does not [admit](Draft::admit) gives the same answer.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::Database;
 use serde::{Deserialize, Serialize};
 
+use super::databases::name_of;
 use crate::draft::Draft;
 use crate::lua::script_cache::{COMPILED_SOURCE_BYTES, CacheDraft, Digest, Script};
 use crate::lua::{Ending, Flagged, Interpreter, Limits, Run};
@@ -53,12 +56,6 @@ pub fn widen_limits() {
 fn with_interpreter<T>(work: impl FnOnce(&Interpreter) -> T) -> T {
     INTERPRETER.with(|interpreter| work(interpreter.get_or_init(|| Interpreter::new(TIGHT))))
 }
-
-/// Answers one command of a script.
-///
-/// An error that Redis would give too is a reply, which the script may catch. Any other ends the script: it would
-/// otherwise go on by a branch that it never takes in Redis, and store what it never stores there.
-pub type Call = fn(draft: &mut Draft, access: Access, words: Vec<Bytes>) -> Answer;
 
 /// How many of the words after the first three are keys.
 pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
@@ -138,13 +135,17 @@ pub fn may_compile_in_redis(error: &Reply) -> bool {
         .any(|it| complaint.ends_with(it))
 }
 
+/// `call` answers one command of the script.
+///
+/// An error that Redis would give too is a reply, which the script may catch. Any other ends the script: it would
+/// otherwise go on by a branch that it never takes in Redis, and store what it never stores there.
 pub fn run(
     draft: &mut Draft,
     binding: &Binding,
     naming: Naming,
     words: &[Bytes],
     access: Access,
-    call: Call,
+    mut call: impl FnMut(&mut Draft, Access, Vec<Bytes>) -> Answer,
 ) -> Answer {
     draft.differs_from_redis |= matches!(binding, Binding::Refused(_));
     let script = match binding {
@@ -152,6 +153,8 @@ pub fn run(
         Binding::Failed(error) | Binding::Refused(error) => return Err(Reply::clone(error)),
     };
     let (keys, arguments) = words[3..].split_at(key_count(words)?);
+    let are_bare = keys.iter().all(|key| Database::is_bare(key));
+    let keys = &if are_bare { Cow::from(keys) } else { keys.iter().map(name_of).collect() };
     let access = match Flagged::parse(&script.source)?.writes {
         Some(true) if access == Access::Read => {
             return Err(Reply::fixed_error(

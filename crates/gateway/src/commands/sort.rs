@@ -5,7 +5,7 @@ use client::KEY_BYTES_MAX;
 use types::{End, List, Order, Set, SortedSet, Type};
 
 use super::collections::{self, bulk_or_nil};
-use super::{hashes, scores};
+use super::{databases, hashes, scores};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply, integer};
 use crate::resp::words::{WORD_OVERHEAD_BYTES, option_name, up_to_zero};
@@ -28,14 +28,16 @@ impl Pattern<'_> {
         Some(Pattern { before, after, field: arrow.map(|at| &rest[at + 2..]) })
     }
 
-    /// What an element leads to. A key of another type counts as absent.
-    fn look_up(self, draft: &mut Draft, element: &[u8]) -> Result<Option<Vec<u8>>, Reply> {
+    /// What an element of the key `sorted` leads to, in the same database. A key of another type counts as absent.
+    fn look_up(self, draft: &mut Draft, sorted: &[u8], element: &[u8]) -> Result<Option<Vec<u8>>, Reply> {
         let key_bytes = self.before.len() + element.len() + self.after.len();
         if key_bytes > KEY_BYTES_MAX || !draft.spend(key_bytes + WORD_OVERHEAD_BYTES) {
             return Ok(None);
         }
-        let key = Bytes::from([self.before, element, self.after].concat());
-        if !draft.admit(&key) {
+        let key = databases::key_beside(sorted, &[self.before, element, self.after].concat());
+        if key.len() > KEY_BYTES_MAX {
+            return Ok(None);
+        } else if !draft.admit(&key) {
             return Err(Reply::Deferred);
         }
         let found = match self.field {
@@ -49,6 +51,7 @@ impl Pattern<'_> {
 }
 
 struct Options<'a> {
+    sorted: &'a [u8],
     order: Order,
     is_alphabetic: bool,
     is_unsorted: bool,
@@ -63,6 +66,7 @@ struct Options<'a> {
 impl<'a> Options<'a> {
     fn parse(words: &'a [Bytes], may_store: bool) -> Result<Options<'a>, Reply> {
         let mut options = Options {
+            sorted: &words[1],
             order: Order::Ascending,
             is_alphabetic: false,
             is_unsorted: false,
@@ -108,6 +112,12 @@ pub fn has_patterns(words: &[Bytes]) -> bool {
     })
 }
 
+/// The option that Redis permits only to users who may read any key.
+pub fn option_with_pattern(words: &[Bytes]) -> Option<&'static str> {
+    let options = Options::parse(words, true).ok()?;
+    options.by.map(|_| "BY").or(options.columns.first().map(|_| "GET"))
+}
+
 /// An element, with what it is sorted by. Those that tie are sorted by themselves.
 struct Weighed {
     score: f64,
@@ -117,7 +127,7 @@ struct Weighed {
 
 fn weigh(draft: &mut Draft, options: &Options, element: Vec<u8>) -> Result<Weighed, Reply> {
     let by = options.by.filter(|_| !options.is_unsorted);
-    let text = by.map(|pattern| pattern.look_up(draft, &element)).transpose()?.flatten();
+    let text = by.map(|pattern| pattern.look_up(draft, options.sorted, &element)).transpose()?.flatten();
     if options.is_alphabetic || options.is_unsorted {
         return Ok(Weighed { score: 0.0, text, element });
     }
@@ -172,7 +182,7 @@ pub fn sort(draft: &mut Draft, words: &[Bytes], may_store: bool) -> Answer {
     for element in &elements {
         for &(is_element, pattern) in &columns {
             cells.push(match pattern {
-                Some(pattern) => pattern.look_up(draft, element)?,
+                Some(pattern) => pattern.look_up(draft, options.sorted, element)?,
                 None => is_element.then(|| element.clone()),
             });
         }

@@ -113,7 +113,7 @@ pub fn pop_any(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let order = if is_lowest { Order::Ascending } else { Order::Descending };
     let members = change(draft, key, |set| set.pop(count, order))?.into_iter();
     let members = members.map(|member| Reply::Array(scores::couple(member).into()));
-    Ok(Reply::Array(vec![Reply::Bulk(key.clone()), Reply::Array(members.collect())]))
+    Ok(Reply::Array(vec![Reply::Bulk(super::databases::name_of(key)), Reply::Array(members.collect())]))
 }
 
 pub fn sample(draft: &mut Draft, words: &[Bytes]) -> Answer {

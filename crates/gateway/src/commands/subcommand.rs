@@ -14,7 +14,25 @@ pub fn bad_subcommand(command: &str, subcommand: &[u8], known: &[&str]) -> Reply
 }
 
 /// Each subcommand that there is, with its [arity](super::Command::arity) in Redis.
-const ARITIES: &[(&str, &[(&str, i64)])] = &[
+pub(super) const ARITIES: &[(&str, &[(&str, i64)])] = &[
+    (
+        "acl",
+        &[
+            ("setuser", -3),
+            ("deluser", -3),
+            ("getuser", 3),
+            ("list", 2),
+            ("users", 2),
+            ("whoami", 2),
+            ("dryrun", -4),
+            ("cat", -2),
+            ("genpass", -2),
+            ("log", -2),
+            ("save", 2),
+            ("load", 2),
+            ("help", 2),
+        ],
+    ),
     (
         "client",
         &[

@@ -74,7 +74,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     /// Fails after a CLIENT KILL. The client gets those of its replies that its socket takes at once.
-    fn follow_kill(&mut self) -> io::Result<()> {
+    pub(super) fn follow_kill(&mut self) -> io::Result<()> {
         if !self.session.client().is_killed() {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! What a connection writes without a turn having ended: a subscriber's messages.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,23 +14,42 @@ use crate::store::session::Session;
 use crate::worker::Worker;
 
 /// A session's mailbox, if it has one.
-pub struct Feed(Option<(Arc<Mailbox>, Protocol, Rc<Worker>)>);
+pub struct Feed(Option<Source>);
+
+struct Source {
+    mailbox: Arc<Mailbox>,
+    protocol: Protocol,
+    worker: Rc<Worker>,
+    /// Of the users by which its channels are permitted, unless its user is `default`.
+    edition: Option<Rc<Cell<u64>>>,
+}
+
+impl Source {
+    /// Whether its user may hear the messages that have come by now.
+    fn is_permitted(&self) -> bool {
+        let roll = &self.worker.shared.users.roll;
+        self.edition
+            .as_ref()
+            .is_none_or(|edition| roll.is_fresh(self.worker.host.now()) && roll.edition() == edition.get())
+    }
+}
 
 impl Feed {
     #[inline]
     pub fn of(session: &Session) -> Feed {
-        Feed(
-            session
-                .mailbox()
-                .map(|mailbox| (mailbox.clone(), session.protocol, session.store.worker.clone())),
-        )
+        Feed(session.mailbox().map(|mailbox| Source {
+            mailbox: mailbox.clone(),
+            protocol: session.protocol,
+            worker: session.store.worker.clone(),
+            edition: session.login.as_ref().map(|login| login.edition.clone()),
+        }))
     }
 
     /// Moves messages to `output` until that has enough for one write. Fails if the subscriber has missed one.
     #[inline]
     pub fn fill(&self, output: &mut Output<impl AsyncWrite + Unpin>) -> Result<(), Gap> {
-        let Some((mailbox, protocol, worker)) = &self.0 else { return Ok(()) };
-        let is_sure = || worker.shared.mesh.is_sure(worker.host.now());
+        let Some(source @ Source { mailbox, protocol, worker, .. }) = &self.0 else { return Ok(()) };
+        let is_sure = || worker.shared.mesh.is_sure(worker.host.now()) && source.is_permitted();
         for message in mailbox.take(WRITE_BYTES.saturating_sub(output.unsent_bytes()), is_sure)? {
             output.push(message, *protocol, Access::Read, true);
         }
@@ -38,11 +58,19 @@ impl Feed {
 
     /// Waits until there is reason to [fill](Feed::fill) an output that has `unsent_bytes`. Safe to cancel.
     pub async fn news(&self, unsent_bytes: usize) {
-        let Some((mailbox, _, worker)) = &self.0 else { return std::future::pending().await };
+        let Some(source @ Source { mailbox, worker, .. }) = &self.0 else {
+            return std::future::pending().await;
+        };
         mailbox.news(unsent_bytes < WRITE_BYTES).await;
+        let until_sure = async {
+            while !source.is_permitted() {
+                worker.shared.users.roll.read_anew().await;
+            }
+            worker.shared.mesh.until_sure(&*worker.host).await;
+        };
         tokio::select! {
             biased;
-            () = worker.shared.mesh.until_sure(&*worker.host) => {}
+            () = until_sure => {}
             () = mailbox.news(false) => {}
         }
     }

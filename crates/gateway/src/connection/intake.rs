@@ -164,6 +164,11 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.worker.count_backlogs();
     }
 
+    /// Whether [`Intake::next`] may have a command.
+    pub fn has_unadmitted(&self) -> bool {
+        self.backlog.taken_count() < self.backlog.packed_count || self.input.unparsed_bytes() > 0
+    }
+
     /// Whether the client has turned out to be `redis-cli --pipe`, when some of its commands were refused already.
     pub fn has_pipe_ended(&self) -> bool {
         self.pipe_mark.is_some()

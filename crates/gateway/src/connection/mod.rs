@@ -15,6 +15,7 @@ pub(crate) mod intake;
 mod memory;
 pub(crate) mod output;
 mod pause;
+mod rights;
 
 use std::future::poll_fn;
 use std::io;
@@ -123,7 +124,7 @@ pub async fn serve(
         caller.wait().note_hold_up(now + REFILL_TIME);
     }
     let work = async {
-        connection.session.client().waker.register(&poll_fn(|it| Poll::Ready(it.waker().clone())).await);
+        _ = connection.session.client().waker.set(poll_fn(|it| Poll::Ready(it.waker().clone())).await);
         connection.run().await?;
         connection.admission.leave();
         Box::pin(connection.close()).await
@@ -139,6 +140,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     async fn run(&mut self) -> io::Result<()> {
         while !self.session.quitting {
             self.session.store.task.yield_if_due(self.now).await;
+            self.follow_rights();
             if let Err(gap) = Feed::of(&self.session).fill(&mut self.output) {
                 tracing::warn!(peer = self.session.client().address, "closed a connection: {gap}");
                 break;
@@ -157,7 +159,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             }
             let is_memory_ample = self.session.store.worker.budget.is_ample();
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
-            let may_parse_more = self.parse(is_memory_ample);
+            let may_parse = self.session.login.is_none() || self.review_rights().await?;
+            let may_parse_more = !may_parse || self.parse(is_memory_ample);
             if !self.pipeline.is_empty() && self.output.unsent_bytes() <= unsent_bytes_max {
                 if self.pass_gate() {
                     self.turn().await?;
@@ -190,15 +193,21 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let authenticated = self.session.authenticated;
         // The next request may be AUTH, which changes the limits for the one after it.
         let parses_ahead = authenticated && self.would_pass_gate();
-        while self.pipeline.free_places(is_memory_ample) > 0 && (parses_ahead || self.pipeline.is_empty()) {
+        while self.pipeline.free_places(is_memory_ample) > 0
+            && (self.pipeline.is_empty() || (parses_ahead && !self.pipeline.holds_next(&self.session)))
+        {
             let limit_bytes = step_end.saturating_sub(self.intake.input.parsed_bytes) as usize;
             let Some(Taken { sent, is_overdue, came_at }) = self.intake.next(limit_bytes, authenticated)
             else {
                 break;
             };
             let request = sent.and_then(Request::new);
-            let request =
-                if authenticated { request.and_then(|request| self.route(request)) } else { request };
+            let request = match request {
+                Ok(request) if authenticated => {
+                    self.pipeline.admit(&self.session, request).and_then(|it| self.route(it))
+                }
+                request => request,
+            };
             self.pipeline.push(request, self.now, came_at, is_overdue);
         }
         if self.pipeline.is_empty()
@@ -213,6 +222,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 }
                 None => &TOO_FAR_AHEAD,
             };
+            self.session.doubts_database |= refused.would_leave(self.session.database());
             self.pipeline.push_refused(refused, error, self.now);
             if !self.intake.backlog.is_refusing() {
                 self.refusal = None;
@@ -305,7 +315,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.admission.leave();
         let reading = self.pipeline.is_empty() && !self.intake.input.is_closed;
         let is_lull = self.pipeline.is_empty() && self.intake.input.is_between_requests();
-        if is_lull {
+        if is_lull && self.session.doubts_database && !self.session.quitting {
+            // A client that goes on regardless selects its database again on a new connection.
+            self.session.quitting = true;
+            return Ok(());
+        } else if is_lull {
             self.session.store.note_idle();
             self.intake.note_idle();
             self.pipeline.shrink();
@@ -329,6 +343,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             let is_stopping = worker.shared.is_stopping() && !self.session.quitting;
             (is_stopping && !has_seen_stop)
                 || self.session.client().is_killed()
+                || (self.session.have_rights_changed() && !self.session.quitting)
                 || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };

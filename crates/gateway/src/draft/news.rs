@@ -1,7 +1,7 @@
 //! What others are told of a draft, once it has been committed.
 
 use bytes::Bytes;
-use client::ValueKind;
+use client::{Database, ValueKind};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
@@ -13,6 +13,7 @@ pub struct News {
     /// The collections that have changed, and are still there. Somebody may be waiting for them.
     pub keys: SmallVec<[Bytes; 1]>,
     pub messages: Vec<Message>,
+    /// A setting does not count.
     pub has_changed_keys: bool,
 }
 
@@ -106,7 +107,11 @@ impl Draft<'_> {
         let changed =
             self.keys.iter().zip(&self.states).filter(|(_, state)| state.change == Change::Contents);
         let keys = changed.map(|(key, _)| key).filter(|key| self.kind(key) == Some(ValueKind::COLLECTION));
-        let has_changed_keys = self.states.iter().any(|state| state.change != Change::None);
+        let has_changed_keys = self
+            .keys
+            .iter()
+            .zip(&self.states)
+            .any(|(key, state)| state.change != Change::None && Database::of(key).is_some());
         News { keys: keys.cloned().collect(), messages: std::mem::take(&mut self.messages), has_changed_keys }
     }
 }

@@ -10,7 +10,7 @@ use client::UPDATE_KEYS_MAX;
 use fabric::Time;
 
 use crate::commands::blocking::Wait;
-use crate::commands::{Request, needs_of};
+use crate::commands::{Request, needs_of, rights, settings};
 use crate::draft::Draft;
 use crate::execute;
 use crate::limits::task::until;
@@ -18,6 +18,7 @@ use crate::pubsub::waiters::{Cue, Place, Unblock};
 use crate::resp::reply::{Answer, Reply};
 use crate::store::session::Session;
 use crate::store::{Footprint, Store, distinct};
+use crate::users::{Context, UNREADABLE};
 
 /// How often an awaited key is read if nobody says that it has changed.
 const POLL_PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -37,6 +38,8 @@ enum Event {
     /// The client has left or been killed, or has missed a message.
     Parting,
     Stopping,
+    /// Those of its user may have changed.
+    Rights,
     Evicted,
 }
 
@@ -57,8 +60,7 @@ fn is_nil(reply: &Reply) -> bool {
 }
 
 pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Answer {
-    let store = &session.store;
-    let worker = &store.worker;
+    let (store, worker) = (&session.store, session.store.worker.clone());
     let keys = distinct(request.words[wait.keys.clone()].iter());
     if !(1..=UPDATE_KEYS_MAX).contains(&keys.len()) {
         return execute::alone(store, &request).await;
@@ -78,9 +80,16 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
             Event::Evicted => return Err(Reply::NO_MEMORY),
             Event::Cue(Cue::End(Unblock::Error)) => return Err(UNBLOCKED),
             Event::TimedOut | Event::Cue(Cue::End(_)) if has_run => return Ok(Reply::NilArray),
-            Event::TimedOut | Event::Cue(_) => {}
+            Event::TimedOut | Event::Cue(_) | Event::Rights => {}
         }
-        match run_once(store, &request, &wait, !has_run).await {
+        if session.login.is_some() {
+            Box::pin(follow_rights(session)).await?;
+            if session.client().is_killed() {
+                return Ok(Reply::Several(Vec::new()));
+            }
+            rights::check(session, &mut request, session.database(), || Context::Alone)?;
+        }
+        match run_once(&session.store, &request, &wait, !has_run).await {
             Ok(Outcome { reply, pinned }) if is_nil(&reply) => {
                 request.words = pinned.unwrap_or(request.words);
                 has_run = true;
@@ -97,6 +106,15 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
         }
         place.block();
     }
+}
+
+/// A command may have been blocked for long, so its user's rights are checked before each run.
+async fn follow_rights(session: &mut Session) -> Result<(), Reply> {
+    if !session.are_rights_fresh() {
+        settings::read_anew(&session.store, &session.shared().users.roll, UNREADABLE).await?;
+    }
+    session.follow_rights();
+    Ok(())
 }
 
 /// Waits for a reason to run the command, or to end it. The time that this takes holds nothing up.
@@ -130,6 +148,7 @@ async fn pause(
             () = until(is_parting) => break Event::Parting,
             () = until(|| worker.shared.is_stopping()) => break Event::Stopping,
             () = account.eviction() => break Event::Evicted,
+            () = until(|| session.have_rights_changed()) => break Event::Rights,
             cue = place.cue() => break Event::Cue(cue),
             () = worker.host.sleep(time_left.min(poll_pause)) => place.suspect_change(),
         }

@@ -1,6 +1,6 @@
 //! Sends one command where it belongs.
 
-use crate::commands::{Action, Request, config, info, inspect, keyspace, local, pubsub};
+use crate::commands::{Action, Request, acl, config, info, inspect, keyspace, local, pubsub};
 use crate::execute;
 use crate::execute::transaction::Transaction;
 use crate::execute::{blocking, script_command};
@@ -18,11 +18,15 @@ pub async fn run(
     let request = match request {
         Ok(request) => request,
         Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
+        Err(error) if error.is_of_exec() => {
+            *transaction = Transaction::default();
+            return Err(error);
+        }
         Err(error) if is_of_skipped_watch(&error) => return Err(transaction.refuse_watch(error)),
         Err(error) => return Err(transaction.spoil(error)),
     };
     let name = request.command.name;
-    if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
+    if !session.authenticated && !request.command.needs_no_login() {
         return Err(if name == "exec" { transaction.abort(local::NO_AUTH) } else { local::NO_AUTH });
     }
     if session.is_subscriber() {
@@ -38,7 +42,7 @@ pub async fn run(
             *transaction = Transaction::default();
             Ok(Reply::Status("RESET"))
         }
-        _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
+        _ if transaction.is_open() && name != "quit" => transaction.enqueue(session, request),
         Action::Unwatch => transaction.unwatch(),
         Action::Keyed { .. } => match request.wait() {
             Some(wait) => Box::pin(blocking::run(session, request, wait)).await,
@@ -60,13 +64,16 @@ pub async fn run(
         Action::Local(_) if name == "config" => {
             Box::pin(config::for_whole_pool(session, &request.words)).await
         }
+        Action::Local(_) if name == "acl" && acl::changes_users(&request.words) => {
+            Box::pin(acl::change(session, &request.words)).await
+        }
         Action::Local(run) => {
             if name.ends_with("unsubscribe") && session.subscription.is_some() {
                 // It first hands out the messages that wait.
                 let worker = &session.store.worker;
                 worker.host.timeout(worker.timeout, worker.shared.mesh.until_sure(&*worker.host)).await;
             }
-            local::check_guess(session, name, &request.words).await?;
+            local::prepare(session, name, &request.words).await?;
             run(session, &request.words)
         }
         Action::Keyspace(walk) => Box::pin(keyspace::walk(session, walk, &request.words)).await,

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::ValueKind;
 use client::internal::{Desk, PoolTime, Stamp, Stock};
+use client::{Database, ValueKind};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use tree::{Node, NodeId, Source};
 
+use crate::commands::rights::Scope;
 use crate::commands::scripts::{self, Binding};
 use crate::commands::{self, COMMANDS, Request};
 use crate::draft::{Changes, Draft, Lacking, Snapshot, Value};
@@ -19,6 +20,7 @@ use crate::lua::script_cache::{Digest, Script};
 use crate::pubsub::events::Events;
 use crate::pubsub::message::{Audience, Message};
 use crate::resp::reply::Reply;
+use crate::users::User;
 
 /// How much the commands of one job may read, copy and write in all.
 const WORK_BYTES_MAX: usize = 256 << 20;
@@ -43,6 +45,8 @@ pub enum Job {
 pub struct Commands {
     /// Each source that the requests are bound to, once.
     sources: Vec<Word>,
+    /// Each user of a script, once, as [a line](User::to_line).
+    users: Vec<Word>,
     requests: Vec<SentRequest>,
     keys: Vec<Word>,
     values: Vec<Option<SentValue>>,
@@ -59,6 +63,8 @@ struct SentRequest {
     words: Vec<Word>,
     /// A script goes by its place among the job's sources.
     binding: Option<Binding<usize, SentReply>>,
+    /// The database of a script, and its user by its place among the job's.
+    scope: Option<(Database, Option<usize>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,7 +149,11 @@ fn receive(words: Vec<Word>) -> Vec<Bytes> {
 }
 
 impl SentRequest {
-    fn new(request: &Request, sources: &mut IndexMap<Digest, Word>) -> SentRequest {
+    fn new(
+        request: &Request,
+        sources: &mut IndexMap<Digest, Word>,
+        users: &mut Vec<Arc<User>>,
+    ) -> SentRequest {
         let mut words = send(&request.words);
         let binding = request.binding.clone().map(|binding| {
             // It may be the source once more.
@@ -152,13 +162,25 @@ impl SentRequest {
                 |script: Arc<Script>| sources.insert_full(script.digest, Word(script.source.clone())).0;
             binding.map(place, |error| (*error).into())
         });
-        SentRequest { place: request.place(), words, binding }
+        let mut place_of = |user: &Arc<User>| {
+            users.iter().position(|known| Arc::ptr_eq(known, user)).unwrap_or_else(|| {
+                users.push(user.clone());
+                users.len() - 1
+            })
+        };
+        let scope =
+            request.scope.as_ref().map(|scope| (scope.database, scope.user.as_ref().map(&mut place_of)));
+        SentRequest { place: request.place(), words, binding, scope }
     }
 
-    fn open(self, scripts: &[Arc<Script>]) -> Request {
+    fn open(self, scripts: &[Arc<Script>], users: &[Arc<User>]) -> Request {
         let binding =
             self.binding.map(|it| it.map(|place| scripts[place].clone(), |error| Box::new(error.into())));
-        Request { command: &COMMANDS[usize::from(self.place)], words: receive(self.words), binding }
+        let scope = |(database, user): (_, Option<usize>)| {
+            Arc::new(Scope { database, user: user.map(|place| users[place].clone()), log: None })
+        };
+        let (command, words) = (&COMMANDS[usize::from(self.place)], receive(self.words));
+        Request { command, words, binding, scope: self.scope.map(scope) }
     }
 }
 
@@ -170,10 +192,11 @@ impl Job {
         share_bytes: usize,
         events: Events,
     ) -> Result<Job, Reply> {
-        let mut sources = IndexMap::new();
+        let (mut sources, mut users) = (IndexMap::new(), Vec::new());
         let requests = requests.iter().filter(|request| request.runs_on_draft());
         let job = Commands {
-            requests: requests.map(|request| SentRequest::new(request, &mut sources)).collect(),
+            requests: requests.map(|request| SentRequest::new(request, &mut sources, &mut users)).collect(),
+            users: users.iter().map(|user| user.to_line().map(Word)).collect::<Result<_, _>>()?,
             sources: sources.into_values().collect(),
             keys: send(keys),
             values: snapshot.values.iter().map(|value| value.clone().map(Into::into)).collect(),
@@ -212,7 +235,11 @@ impl Job {
 impl Commands {
     fn run(self) -> Result<Outcome, Reply> {
         let scripts = Vec::from_iter(self.sources.iter().map(|source| Arc::new(Script::new(&source.0))));
-        let requests = Vec::from_iter(self.requests.into_iter().map(|request| request.open(&scripts)));
+        let read =
+            |line: &Word| Arc::new(User::from_line(&line.0).expect("a user is read as it was written"));
+        let users = Vec::from_iter(self.users.iter().map(read));
+        let requests =
+            Vec::from_iter(self.requests.into_iter().map(|request| request.open(&scripts, &users)));
         let values = self.values.into_iter().map(|value| value.map(Into::into)).collect();
         let snapshot = Snapshot { values, time: self.time };
 

@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 
 use crate::args::Order;
 use crate::commands::keyspace::Walk;
-use crate::commands::{Action, Request, pubsub};
+use crate::commands::{Action, Request, pubsub, rights};
 use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
@@ -38,6 +38,7 @@ use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
 use crate::store::session::Session;
 use crate::store::{Access, Store};
+use crate::users::Context;
 
 const COMMANDS_MAX: usize = 256;
 const HELD_BYTES_MAX: usize = 1 << 20;
@@ -168,6 +169,54 @@ impl Pipeline {
     pub fn may_next_block(&self) -> bool {
         let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
         first.is_some_and(|request| request.wait().is_some())
+    }
+
+    /// Checks a command that is about to be pushed, and puts its keys in their database. It must not be [held](Pipeline::holds_next).
+    #[inline]
+    pub fn admit(&self, session: &Session, request: Request) -> Result<Request, Reply> {
+        let switched_to = self.transaction.switched_to();
+        if session.is_plain() && switched_to.is_none() {
+            return Ok(request);
+        }
+        rights::admit(session, request, switched_to.unwrap_or(session.database()), || self.context())
+    }
+
+    /// Checks the commands that wait, after their user's rights have changed.
+    pub fn check_again(&mut self, session: &Session) {
+        let (database, context) =
+            (self.transaction.switched_to().unwrap_or(session.database()), self.context());
+        for waiting in &mut self.waiting {
+            if let Ok(request) = &mut waiting.request
+                && let Err(error) = rights::check(session, request, database, || context)
+            {
+                *waiting = Waiting::new(Err(error));
+            }
+        }
+    }
+
+    /// Of a command behind those that wait.
+    fn context(&self) -> Context {
+        let opens = |waiting: &Waiting| match waiting.request.as_ref().ok()?.command.action {
+            Action::Multi => Some(true),
+            Action::Exec | Action::Discard => Some(false),
+            _ => None,
+        };
+        if self.waiting.iter().rev().find_map(opens).unwrap_or(self.transaction.is_open()) {
+            Context::Transaction
+        } else {
+            Context::Alone
+        }
+    }
+
+    /// Whether the next command's user, rights or database are known only once those that wait have run. Rights may change
+    /// while a command is blocked.
+    #[inline]
+    pub fn holds_next(&self, session: &Session) -> bool {
+        let holds = |it: &Request| it.command.switches || (session.login.is_some() && it.wait().is_some());
+        let last = self.waiting.back();
+        last.is_some_and(|last| {
+            self.transaction.switched_to().is_some() || last.request.as_ref().is_ok_and(holds)
+        })
     }
 
     /// About when the first command was read.

@@ -7,12 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{ValueKind, Version};
+use client::{Database, ValueKind, Version};
 use fabric::Time;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::scripts::Binding;
-use crate::commands::{Action, Request, check_subcommand, check_supported, local, needs_of};
+use crate::commands::{
+    Action, Request, check_subcommand, check_supported, databases, local, needs_of, rights,
+};
 use crate::draft::Draft;
 use crate::execute::{Group, group_by_tag};
 use crate::execute::{script_command, slow_lane};
@@ -20,9 +22,10 @@ use crate::limits::backlog::Refused;
 use crate::lua::script_cache::{CacheDraft, keep_source};
 use crate::resp::reply::{Answer, Reply};
 use crate::resp::request::fits;
-use crate::resp::words::footprint_bytes;
+use crate::resp::words::{footprint_bytes, parse_integer};
 use crate::store::session::Session;
 use crate::store::{Access, Footprint, Store, distinct};
+use crate::users::Context;
 
 /// They all run without a pause, on a thread that other clients share.
 const COMMANDS_MAX: usize = 16_384;
@@ -71,6 +74,8 @@ struct Queue {
     spoiled: bool,
     /// Redis would have refused one of its commands too.
     is_faulty: bool,
+    /// Present once it has a command that [switches](crate::commands::Command::switches): the database of the next one.
+    switched_to: Option<Database>,
 }
 
 impl Queue {
@@ -85,6 +90,10 @@ impl Queue {
 impl Transaction {
     pub fn is_open(&self) -> bool {
         self.queue.is_some()
+    }
+
+    pub fn switched_to(&self) -> Option<Database> {
+        self.queue.as_ref()?.switched_to
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -144,8 +153,20 @@ impl Transaction {
         }
     }
 
-    pub fn enqueue(&mut self, request: Request) -> Answer {
+    pub fn enqueue(&mut self, session: &Session, request: Request) -> Answer {
         let queue = self.queue.as_mut().expect("a transaction is open");
+        if request.command.switches {
+            let database = queue.switched_to.get_or_insert(session.database());
+            match (request.command.name == "select").then(|| databases::to_select(session, &request.words[1]))
+            {
+                Some(Ok(selected)) => *database = selected,
+                // The commands behind it were meant for another database.
+                Some(Err(error)) if parse_integer(&request.words[1]) > Some(0) => {
+                    return Err(self.spoil(error));
+                }
+                _ => {}
+            }
+        }
         queue.held_bytes += footprint_bytes(&request.words);
         queue.words += request.words.len();
         let checked = if let Action::Keyspace(_) = request.command.action {
@@ -197,6 +218,9 @@ impl Transaction {
             queue.empty();
             return Err(verdict);
         }
+        if session.login.is_some() {
+            check_again(session, &mut queue.requests)?;
+        }
         let (store, mut requests, mut cache) = (&session.store, queue.requests, CacheDraft::default());
         let began_at = store.worker.now();
         let bound = bind_scripts(store, &mut requests, &mut cache, began_at).await;
@@ -226,7 +250,7 @@ impl Transaction {
                 // It neither sees nor changes keys, so nobody can tell that it runs afterwards.
                 Action::Local(run) => {
                     session.store.yield_if_due().await;
-                    let checked = local::check_guess(session, request.command.name, &request.words).await;
+                    let checked = local::prepare(session, request.command.name, &request.words).await;
                     let reply = Reply::of(checked.and_then(|()| run(session, &request.words)));
                     if reply.is_small() {
                         reply
@@ -245,6 +269,19 @@ impl Transaction {
         }
         Ok(Reply::Array(replies))
     }
+}
+
+/// The user's rights may have changed since the commands were queued. Redis would go on past one that is denied by now, and so
+/// apply half of a transfer.
+fn check_again(session: &Session, requests: &mut [Request]) -> Result<(), Reply> {
+    let mut database = session.database();
+    for request in requests {
+        rights::check(session, request, database, || Context::Transaction).map_err(Reply::of_exec)?;
+        if request.command.name == "select" {
+            database = databases::parse(&request.words[1]).unwrap_or(database);
+        }
+    }
+    Ok(())
 }
 
 /// The witness of an absent key changes with its bucket, and EXEC would take that for somebody's write. So this reads

@@ -10,11 +10,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use client::Database;
 
 use crate::lua::script_cache::keep_source;
 use crate::resp::reply::Reply;
 use crate::resp::request::is_of_skipped_watch;
-use crate::resp::words::lowercase;
+use crate::resp::words::{lowercase, parse_integer};
 
 const CHUNK_BYTES: usize = 16 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -50,6 +51,8 @@ pub struct Refused {
     pub watches: bool,
     /// The place of a MULTI that none of them ends. It alone is run, or the commands after it would run outside it.
     pub multi_at: Option<u64>,
+    /// A bit for each database that one of them would have selected.
+    pub selections: u16,
 }
 
 impl Refused {
@@ -57,9 +60,12 @@ impl Refused {
     pub fn add(&mut self, sent: Result<&[Bytes], &Reply>) {
         sent.into_iter().for_each(keep_source);
         match sent.map(|words| lowercase(&words[0])).as_deref() {
-            Ok(b"exec" | b"discard") => {
-                *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
+            Ok(b"exec" | b"discard") => self.end_transaction(),
+            Ok(b"select") => {
+                let database = sent.ok().and_then(|words| Database::new(parse_integer(words.get(1)?)?));
+                self.selections |= database.map_or(0, |database| 1 << database.number());
             }
+            Ok(b"reset") => self.selections |= 1,
             Ok(b"watch") => self.watches = true,
             Err(&error) if is_of_skipped_watch(error) => self.watches = true,
             Ok(b"multi") => self.multi_at = self.multi_at.or(Some(self.count)),
@@ -68,11 +74,21 @@ impl Refused {
         self.count += 1;
     }
 
+    fn end_transaction(&mut self) {
+        (self.ends_transaction, self.watches, self.multi_at) = (true, false, None);
+    }
+
+    /// Whether the commands behind them were meant for another database than this one.
+    pub fn would_leave(&self, database: Database) -> bool {
+        self.selections & !(1 << database.number()) != 0
+    }
+
     /// Adds those that come right after these.
     pub fn extend(&mut self, later: Refused) {
         if later.ends_transaction {
-            *self = Refused { count: self.count, ends_transaction: true, ..Refused::default() };
+            self.end_transaction();
         }
+        self.selections |= later.selections;
         self.watches |= later.watches;
         self.multi_at = self.multi_at.or(later.multi_at.map(|place| self.count + place));
         self.count += later.count;

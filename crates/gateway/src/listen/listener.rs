@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,10 +35,9 @@ use crate::stats::meters::Meters;
 use crate::stats::metrics;
 use crate::threads::homes::Homes;
 use crate::threads::post::Inbox;
+use crate::users::{Passwords, Users};
 use crate::worker::Inboxes;
 
-// Unset, there is no password. See --password-file in args.rs for what one gains, and when to set it.
-const PASSWORD_VARIABLE: &str = "PPOOL_PASSWORD";
 /// It must fit in what a stranger may send, beside the rest of a greeting.
 const PASSWORD_BYTES_MAX: usize = STRANGER_BYTES_MAX / 2;
 const BACKLOG: usize = 4096;
@@ -97,11 +96,13 @@ pub fn run(
     let (nodes, other_bytes) = (node_cache.clone(), (args.memory_mib as u64 + args.cache_mib as u64) << 20);
     watch_memory(Box::new(move || other_bytes + nodes.held_bytes() as u64))?;
     args.fit_homes_to(pool.boxes.len());
-    let password = password(args.password_file.as_deref())?;
+    let passwords = Passwords::load(args.password_file.as_deref(), PASSWORD_BYTES_MAX)?;
+    let has_password = passwords.is_some();
     ensure!(
-        password.is_some() || args.listen.ip().to_canonical().is_loopback(),
-        "refusing to listen on {} without a password; give --password-file or set {PASSWORD_VARIABLE}",
-        args.listen
+        has_password || args.listen.ip().to_canonical().is_loopback(),
+        "refusing to listen on {} without a password; give --password-file or set {}",
+        args.listen,
+        Passwords::VARIABLE
     );
     let tls = tls_acceptor(&args)?;
     // Whoever finds the clients' port open may ask for metrics at once.
@@ -118,7 +119,7 @@ pub fn run(
     let thread_memory = thread_memory(&args);
     crate::lua::start_compiler()?;
     let shared = Arc::new(Shared {
-        password,
+        users: Users { passwords, ..Users::default() },
         guesses: Guesses::new(meters.wrong_passwords.clone()),
         allow_flush: args.allow_flush,
         is_patient: args.patient,
@@ -156,8 +157,8 @@ pub fn run(
 
     let pool = Arc::new(pool);
     // Without a password a client may never speak, so the lobby cannot wait to see who it is.
-    let links = links::start(shared.mesh.clone(), &pool, shared.password.is_some().then_some(address))?;
-    let links = shared.password.is_some().then_some(links);
+    let links = links::start(shared.mesh.clone(), &pool, has_password.then_some(address))?;
+    let links = has_password.then_some(links);
     let (report, failures) = std::sync::mpsc::channel();
     let ending = watch::Sender::new(Phase::Serving);
     let mut threads = Vec::new();
@@ -409,17 +410,4 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket2::SockRef::from(&listener).listen(BACKLOG as i32)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
-}
-
-fn password(file: Option<&Path>) -> anyhow::Result<Option<String>> {
-    let text = match (file, std::env::var_os(PASSWORD_VARIABLE)) {
-        (Some(file), _) => fabric::read_private(file)
-            .with_context(|| format!("cannot read the password from {}", file.display()))?,
-        (None, Some(text)) => text.into_string().map_err(|_| anyhow!("{PASSWORD_VARIABLE} must be UTF-8"))?,
-        (None, None) => return Ok(None),
-    };
-    let password = fabric::password_in(&text);
-    ensure!(!password.is_empty(), "the password is empty; make one with `openssl rand -hex 32`");
-    ensure!(password.len() <= PASSWORD_BYTES_MAX, "a password may have at most {PASSWORD_BYTES_MAX} bytes");
-    Ok(Some(password.into()))
 }

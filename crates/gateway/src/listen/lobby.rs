@@ -21,6 +21,7 @@ use crate::resp::reply::{Protocol, Reply};
 use crate::resp::request::{Parsed, Parser};
 use crate::resp::words::lowercase;
 use crate::shared::{Seat, Shared};
+use crate::users::{DEFAULT, UNREADABLE};
 
 /// How long a stranger may take over its TLS handshake and the password.
 pub const STRANGER_TIME_MAX: Duration = Duration::from_secs(10);
@@ -80,7 +81,7 @@ impl Lobby {
     /// Ends with an error for all but a client. The caller sets the time limit.
     pub async fn receive(&self, socket: Socket, peer: SocketAddr) -> io::Result<Admitted> {
         let mut socket = AcceptedSocket::new(socket, self.tls.as_ref()).await?;
-        let (mut unanswered, waiting_since) = match self.shared.password {
+        let (mut unanswered, waiting_since) = match self.shared.users.passwords {
             Some(_) => self.await_password(socket.stream(), peer).await?,
             None => (Vec::new(), Instant::now()),
         };
@@ -163,8 +164,16 @@ impl Lobby {
             Ok(credentials) => credentials,
             Err(reply) => return Verdict::Refuse(reply),
         };
-        let is_right = self.shared.guesses.check(peer.ip(), || credentials.are_right(&self.shared)).await;
-        if is_right { Verdict::Admit } else { Verdict::Refuse(local::WRONG_PASSWORD) }
+        let Shared { users, guesses, .. } = &*self.shared;
+        if credentials.user != DEFAULT
+            && tokio::time::timeout(self.timeout, users.roll.read_anew()).await.is_err()
+        {
+            return Verdict::Refuse(UNREADABLE);
+        } else if guesses.check(peer.ip(), || credentials.are_right(users)).await {
+            return Verdict::Admit;
+        }
+        users.denials.add_wrong_password(credentials.user, format!("addr={peer}"));
+        Verdict::Refuse(local::WRONG_PASSWORD)
     }
 }
 

@@ -50,7 +50,7 @@ impl Service {
     ) -> Vec<Service> {
         let thread_memory = ThreadMemory::share(0, hosts.len(), hosts.len());
         let shared = Shared {
-            password: None,
+            users: Default::default(),
             guesses: Guesses::new(Default::default()),
             allow_flush: false,
             is_patient: false,
@@ -110,7 +110,14 @@ impl Service {
             Err(rejection) = self.stay_joined(addresses) => rejection,
             never = self.tick() => never,
             never = worker.post.keep_deadlines(worker.timeout) => never,
+            never = self.keep_settings(), if worker.meters.thread == 0 => never,
         }
+    }
+
+    async fn keep_settings(&self) -> ! {
+        let Worker { shared, host, .. } = &*self.worker;
+        let wake_clients = || shared.activity.clients.list().iter().for_each(|client| client.wake());
+        shared.users.roll.keep(&**host, || self.worker.server(), wake_clients).await
     }
 
     /// Joins the pool, and then each one that takes its place.

@@ -4,15 +4,17 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
+use client::Database;
 use serde::{Deserialize, Serialize};
 
 use crate::pubsub::message::Message;
+use crate::resp::words::parse_integer;
 
 /// In the order in which Redis prints them. `A` stands for the first ten.
 const LETTERS: &str = "g$lshzxetdnKEm";
 const ALL: u16 = (1 << 10) - 1;
-const KEYSPACE: &[u8] = b"__keyspace@0__:";
-const KEYEVENT: &[u8] = b"__keyevent@0__:";
+const KEYSPACE: &str = "__keyspace@";
+const KEYEVENT: &str = "__keyevent@";
 
 /// The value of `notify-keyspace-events`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,21 +63,41 @@ pub enum Form {
 
 impl Form {
     pub fn message(self, event: &str, key: &Bytes) -> Message {
-        let (channel, payload) = match self {
-            Form::ByKey => ([KEYSPACE, key].concat(), Bytes::copy_from_slice(event.as_bytes())),
-            Form::ByEvent => ([KEYEVENT, event.as_bytes()].concat(), key.clone()),
+        let (database, name) = Database::of(key).unwrap_or((Database::FIRST, key));
+        let (kind, subject, payload) = match self {
+            Form::ByKey => (KEYSPACE, name, Bytes::copy_from_slice(event.as_bytes())),
+            Form::ByEvent => (KEYEVENT, event.as_bytes(), key.slice_ref(name)),
         };
+        let number = &mut itoa::Buffer::new();
+        let channel =
+            [kind.as_bytes(), number.format(database.number()).as_bytes(), b"__:", subject].concat();
         Message { channel: channel.into(), payload, is_event: true, ..Message::default() }
     }
 
     /// The key of an event, and its form.
     pub fn of(message: &Message) -> (Bytes, Form) {
-        key_of(&message.channel)
-            .map_or_else(|| (message.payload.clone(), Form::ByEvent), |key| (key, Form::ByKey))
+        let by_event = || split(KEYEVENT, &message.channel).unwrap_or_default().0.key(&message.payload);
+        key_of(&message.channel).map_or_else(|| (by_event(), Form::ByEvent), |key| (key, Form::ByKey))
     }
 }
 
 /// The key that a channel is named after.
 pub fn key_of(channel: &[u8]) -> Option<Bytes> {
-    channel.strip_prefix(KEYSPACE).map(Bytes::copy_from_slice)
+    split(KEYSPACE, channel).map(|(database, name)| database.key(name))
+}
+
+/// The channels on which the expiry of any key is told.
+pub fn channels_of_lapses() -> impl Iterator<Item = String> {
+    (0..Database::COUNT).map(|number| format!("{KEYEVENT}{number}__:expired"))
+}
+
+pub fn is_channel_of_lapses(channel: &[u8]) -> bool {
+    split(KEYEVENT, channel).is_some_and(|(_, event)| event == b"expired")
+}
+
+/// The database of a channel of this `kind`, and what the channel is named after.
+fn split<'a>(kind: &str, channel: &'a [u8]) -> Option<(Database, &'a [u8])> {
+    let rest = channel.strip_prefix(kind.as_bytes())?;
+    let (number, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'_')?);
+    Some((Database::new(parse_integer(number)?)?, rest.strip_prefix(b"__:")?))
 }

@@ -136,6 +136,10 @@ impl Reply {
         Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
     }
 
+    pub fn is_of_exec(&self) -> bool {
+        matches!(self, Reply::Error(text) if text.starts_with("EXECABORT"))
+    }
+
     /// The same refusal, behind the word with which Redis says that it is starting.
     pub fn as_loading(&self) -> Reply {
         let Reply::Error(text) = self else { return self.clone() };

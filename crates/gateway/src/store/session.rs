@@ -1,15 +1,19 @@
 //! Who a connection's client is, and what it has asked to be remembered.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use client::Database;
 
 use crate::cluster::KnownMap;
 use crate::pubsub::mesh::{Mailbox, Subscription};
+use crate::pubsub::message::Kind;
 use crate::resp::reply::Protocol;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
+use crate::users::{DEFAULT, Login};
 
 /// What CLIENT REPLY has asked for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -41,6 +45,11 @@ pub struct Session {
     pub authenticated: bool,
     /// Its next password is the one that the lobby has checked.
     pub is_from_lobby: bool,
+    /// Present unless its user is `default`.
+    pub login: Option<Login>,
+    database: Database,
+    /// A SELECT was refused for lack of time or room. The commands behind it were meant for another database.
+    pub doubts_database: bool,
     pub quitting: bool,
     pub muting: Muting,
     pub known_map: KnownMap,
@@ -57,8 +66,11 @@ impl Session {
             known_map: cluster
                 .map(|cluster| cluster.map_known_at(&registration.client.address))
                 .unwrap_or_default(),
-            authenticated: store.worker.shared.password.is_none(),
-            is_from_lobby: true,
+            authenticated: store.worker.shared.users.passwords.is_none(),
+            is_from_lobby: store.worker.shared.users.passwords.is_some(),
+            login: None,
+            database: Database::FIRST,
+            doubts_database: false,
             store,
             registration,
             protocol: Protocol::default(),
@@ -71,6 +83,58 @@ impl Session {
 
     pub fn client(&self) -> &Client {
         &self.registration.client
+    }
+
+    pub fn shared_client(&self) -> Arc<Client> {
+        self.registration.client.clone()
+    }
+
+    /// Whether its commands run as they come: it has all rights, and its keys are those of database 0.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.login.is_none() && self.database == Database::FIRST && !self.doubts_database
+    }
+
+    pub fn database(&self) -> Database {
+        self.database
+    }
+
+    pub fn select(&mut self, database: Database) {
+        (self.database, self.doubts_database) = (database, false);
+        self.client().database.store(database.number(), Relaxed);
+    }
+
+    pub fn log_in(&mut self, login: Option<Login>) {
+        self.client().set_user(login.as_ref().map_or(DEFAULT.into(), |login| login.user.name.clone()));
+        (self.login, self.authenticated) = (login, true);
+    }
+
+    /// Whether no change of its rights can have been answered that this gateway lacks.
+    #[inline]
+    pub fn are_rights_fresh(&self) -> bool {
+        self.login.is_none() || self.shared().users.roll.is_fresh(self.store.worker.host.now())
+    }
+
+    #[inline]
+    pub fn have_rights_changed(&self) -> bool {
+        self.login.as_ref().is_some_and(|login| self.shared().users.has_news_for(login))
+    }
+
+    /// Takes its user's rights from the gateway's copy. As in Redis, it is killed if that user is gone, or may no longer
+    /// hear one of its channels. Returns whether they may have changed.
+    pub fn follow_rights(&mut self) -> bool {
+        let users = &self.store.worker.shared.users;
+        let Some(login) = self.login.as_mut().filter(|login| users.has_news_for(login)) else { return false };
+        let is_there = users.update(login);
+        let may_hear = |kind| {
+            let mut names = self.subscription.iter().flat_map(|it| it.names(kind));
+            names.all(|name| login.user.all_selectors().any(|it| it.has_channel(name, kind == Kind::Pattern)))
+        };
+        if !is_there || !Kind::ALL.into_iter().all(may_hear) {
+            self.subscription = None;
+            self.client().kill();
+        }
+        true
     }
 
     pub fn shared(&self) -> &Shared {
@@ -89,7 +153,9 @@ impl Session {
     }
 
     pub fn reset(&mut self) {
-        self.authenticated = self.shared().password.is_none();
+        self.log_in(None);
+        self.select(Database::FIRST);
+        self.authenticated = self.shared().users.passwords.is_none();
         self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
         (self.subscription, self.muting) = (None, Muting::Nothing);

@@ -468,7 +468,7 @@ fn any_key_that_a_pool_cannot_hold_stops_the_import_of_a_snapshot_and_is_named()
         ("large", in_snapshot(0, "large", &large)),
         (&long, string(&long)),
         ("late", [&b"\xfc"[..], &(1u64 << 48).to_le_bytes(), &string("late")].concat()),
-        ("elsewhere", [&b"\xfe\x01"[..], &string("elsewhere")].concat()),
+        ("elsewhere", [&b"\xfe\x10"[..], &string("elsewhere")].concat()),
     ];
     let names = |report: &str, key: &str| report.contains(&format!("cannot take \"{key}\""));
     let mut all = string("fit");

@@ -17,15 +17,23 @@ pub enum Link {
 
 impl Link {
     /// Makes the handshake with a server whose certificate names `localhost`, and is signed by `authority`.
-    pub fn over_tls(mut socket: TcpStream, authority: &Path) -> Link {
+    pub fn over_tls(socket: TcpStream, authority: &Path) -> Link {
+        Link::try_tls(socket, authority).unwrap()
+    }
+
+    pub fn is_signed_by(socket: TcpStream, authority: &Path) -> bool {
+        Link::try_tls(socket, authority).is_ok()
+    }
+
+    fn try_tls(mut socket: TcpStream, authority: &Path) -> io::Result<Link> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(authority).unwrap()).unwrap();
         let config = ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
         let config = config.with_safe_default_protocol_versions().unwrap();
         let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
         let mut session = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
-        session.complete_io(&mut socket).unwrap();
-        Link::Tls(Box::new(StreamOwned::new(session, socket)))
+        session.complete_io(&mut socket)?;
+        Ok(Link::Tls(Box::new(StreamOwned::new(session, socket))))
     }
 
     /// Closes the sending side. Over TLS it takes leave first, as Go, Java and Node do.

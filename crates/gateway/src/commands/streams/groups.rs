@@ -5,19 +5,20 @@ use types::stream::{Id, Pending, Progress};
 
 use super::{change, floored, history, ids, read};
 use crate::commands::collections::number;
+use crate::commands::databases::name_in;
 use crate::commands::subcommand::check_subcommand;
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply, integer, quoted};
 use crate::resp::words::{lowercase, option_name, up_to_zero};
 
 pub fn no_group(key: &[u8], group: &[u8], suffix: &str) -> Reply {
-    let [key, group] = [key, group].map(up_to_zero).map(quoted);
+    let [key, group] = [name_in(key), group].map(up_to_zero).map(quoted);
     Reply::error(format!("NOGROUP No such key '{key}' or consumer group '{group}'{suffix}"))
 }
 
 /// The same, where the key is known to be there.
 pub fn no_group_at(key: &[u8], group: &[u8]) -> Reply {
-    let [key, group] = [key, group].map(up_to_zero).map(quoted);
+    let [key, group] = [name_in(key), group].map(up_to_zero).map(quoted);
     Reply::error(format!("NOGROUP No such consumer group '{group}' for key name '{key}'"))
 }
 

@@ -11,6 +11,7 @@ use types::stream::Id;
 use super::groups::no_group;
 use super::{change, entries, entry, floored, history, ids, list, or_all, read};
 use crate::commands::blocking::Wait;
+use crate::commands::databases::name_of;
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply};
 use crate::resp::words::{option_name, parse_integer};
@@ -146,7 +147,7 @@ pub fn read_each(draft: &mut Draft, words: &[Bytes]) -> Answer {
     for (key, place) in keys.iter().zip(places) {
         match reading.serve(draft, key, place) {
             Ok(None) => {}
-            Ok(Some(entries)) => found.extend([Reply::Bulk(key.clone()), entries]),
+            Ok(Some(entries)) => found.extend([Reply::Bulk(name_of(key)), entries]),
             Err(error) => {
                 savepoint.into_iter().for_each(|savepoint| draft.roll_back(savepoint));
                 return Err(error);

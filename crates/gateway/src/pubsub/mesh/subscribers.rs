@@ -20,7 +20,6 @@ use crate::resp::glob;
 const SUBSCRIPTION_BYTES: usize = 96;
 /// And for the name itself, beside its bytes.
 const TOPIC_BYTES: usize = 320;
-const ANY_LAPSE: &[u8] = b"__keyevent@0__:expired";
 
 /// By the client's id.
 pub type Mailboxes = BTreeMap<u64, Arc<Mailbox>>;
@@ -47,7 +46,7 @@ fn cost_bytes(kind: Kind, name: &[u8], is_only_listener: bool) -> usize {
 
 /// Whether a subscription may be to the expiry of keys that it does not spell out.
 fn may_name_any_lapse(kind: Kind, name: &[u8]) -> bool {
-    name == ANY_LAPSE
+    events::is_channel_of_lapses(name)
         || (kind == Kind::Pattern && name.first().is_some_and(|first| b"_*?[\\".contains(first)))
 }
 
@@ -88,7 +87,7 @@ impl Subscribers {
     }
 
     pub fn may_want_any_lapse(&self) -> bool {
-        self.topics.get(Kind::Channel, ANY_LAPSE).is_some()
+        events::channels_of_lapses().any(|name| self.topics.get(Kind::Channel, name.as_bytes()).is_some())
             || self.topics.of_kind(Kind::Pattern).any(|(name, _)| may_name_any_lapse(Kind::Pattern, name))
     }
 

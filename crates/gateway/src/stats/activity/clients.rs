@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
-use futures::task::AtomicWaker;
 
 use super::lock;
 
@@ -27,11 +27,13 @@ pub struct Client {
     pub address: String,
     pub connected_at: Time,
     name: Mutex<Bytes>,
+    user: Mutex<Bytes>,
+    pub database: AtomicU8,
     last_command: AtomicU8,
     last_active_s: AtomicU64,
     is_killed: AtomicBool,
-    /// Wakes the task that serves it, when it is killed.
-    pub waker: AtomicWaker,
+    /// Of the task that serves it.
+    pub waker: OnceLock<Waker>,
 }
 
 /// Keeps a client on the list for as long as it lives.
@@ -47,8 +49,10 @@ impl Clients {
             address,
             connected_at: now,
             name: Mutex::default(),
+            user: Mutex::new("default".into()),
+            database: 0.into(),
             is_killed: false.into(),
-            waker: AtomicWaker::new(),
+            waker: OnceLock::new(),
             last_command: AtomicU8::new(u8::MAX),
             last_active_s: AtomicU64::new(now.as_secs()),
         });
@@ -76,7 +80,11 @@ impl Drop for Registration {
 impl Client {
     pub fn kill(&self) {
         self.is_killed.store(true, Relaxed);
-        self.waker.wake();
+        self.wake();
+    }
+
+    pub fn wake(&self) {
+        self.waker.get().into_iter().for_each(Waker::wake_by_ref);
     }
 
     pub fn is_killed(&self) -> bool {
@@ -89,6 +97,25 @@ impl Client {
 
     pub fn set_name(&self, name: Bytes) {
         *lock(&self.name) = name;
+    }
+
+    pub fn user(&self) -> Bytes {
+        lock(&self.user).clone()
+    }
+
+    pub fn set_user(&self, user: Bytes) {
+        *lock(&self.user) = user;
+    }
+
+    /// Some fields of its line in CLIENT LIST.
+    pub fn summary(&self) -> String {
+        let [name, user] = [self.name(), self.user()].map(|it| String::from_utf8_lossy(&it).into_owned());
+        format!(
+            "id={} addr={} name={name} db={} user={user}",
+            self.id,
+            self.address,
+            self.database.load(Relaxed)
+        )
     }
 
     #[inline]

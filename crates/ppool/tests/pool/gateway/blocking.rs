@@ -14,7 +14,7 @@ pub fn patient_pool<const N: usize>(flags: &[&str]) -> (Pool, [String; N]) {
     (pool, addresses)
 }
 
-fn await_blocked(address: &str, count: usize) {
+pub fn await_blocked(address: &str, count: usize) {
     let (mut wire, line) = (Wire::connect(address), format!("blocked_clients:{count}"));
     eventually(&line, || wire.call("INFO clients").split_whitespace().any(|it| it == line));
 }

@@ -5,6 +5,7 @@ mod blocking;
 mod clients;
 mod cluster;
 mod commands;
+mod databases;
 mod deadlines;
 pub mod differential;
 mod endings;
@@ -30,6 +31,7 @@ mod time;
 mod transactions;
 mod transport;
 mod types;
+mod users;
 mod whole_or_nothing;
 
 use testkit::redis::encode;

@@ -308,7 +308,7 @@ fn a_transaction_is_not_applied_in_part_where_redis_would_apply_all() {
     let credits: [(&[&str], &str); 9] = [
         // Another gateway may have been given this script.
         (&["EVALSHA", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "1", "to"], "NOSCRIPT"),
-        (&["SELECT", "1"], "EXECABORT"),
+        (&["SELECT", "16"], "EXECABORT"),
         (&["EVAL", "redis.call('INCRBY', ('to'):rep(600), 10)", "0"], "longer than 1 KiB"),
         (&["EVAL", "redis.call('SET', KEYS[1], type(coroutine))", "1", "to"], "'coroutine'"),
         (&["SETRANGE", "to", "2000000", "10"], "maximum allowed size"),

@@ -1,10 +1,13 @@
 //! Passwords and TLS.
 
 use std::fs;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use fabric::TlsFiles;
+use testkit::eventually;
+use testkit::redis::Link;
 
 use super::{Wire, installed, port, spawn_gateway};
 use crate::common::{Pool, finish, refuses, succeeds};
@@ -65,6 +68,29 @@ fn redis_cli_works_over_tls_and_not_without() {
     assert_eq!(cli(&["SETRANGE", "k", "999999", "!"]), "1000000\n");
     assert_eq!(cli(&["GET", "k"]), "\0".repeat(999_999) + "!\n");
     assert!(!finish(Command::new("redis-cli").args(["-p", port(&address), "PING"])).status.success());
+}
+
+#[test]
+fn a_renewed_certificate_needs_no_restart_and_half_of_one_is_not_used() {
+    let mut pool = Pool::start(&["--gateways", "0"]);
+    let generate = |name: &str| TlsFiles::generate(pool.path(name).as_ref(), &[]).unwrap();
+    let (first, renewed) = (generate("first"), generate("renewed"));
+    let [certificate, key] = [&first.certificate, &first.key].map(|path| path.to_str().unwrap());
+    let address = spawn_gateway(&mut pool, &["--tls-cert", certificate, "--tls-key", key]);
+    let log = pool.path(&format!("gateway-{}.log", port(&address)));
+    let has_logged = |words: &str| fs::read_to_string(&log).unwrap().contains(words);
+    let mut held = Wire::connect_trusting(&address, Some(&first.authority));
+
+    fs::copy(&renewed.certificate, certificate).unwrap();
+    eventually("the key is found not to fit", || {
+        Wire::connect_trusting(&address, Some(&first.authority)).expect("PING => +PONG");
+        has_logged("cannot use the changed files")
+    });
+    fs::copy(&renewed.key, key).unwrap();
+    eventually("it is served", || {
+        Link::is_signed_by(TcpStream::connect(&address).unwrap(), &renewed.authority)
+    });
+    held.expect("PING => +PONG");
 }
 
 #[test]
