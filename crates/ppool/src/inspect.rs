@@ -36,6 +36,9 @@ pub struct StatusArgs {
     /// Where gateways serve their --metrics [default: those of `ppool up`]
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', value_parser = gateway::metrics::parse_address, requires = "watch")]
     gateway: Vec<SocketAddr>,
+    /// Say only whether this box has caught up, and exit with 1 if it has not. For a readiness probe
+    #[arg(long = "box", value_name = "HOST:PORT", conflicts_with_all = ["json", "watch"])]
+    probed: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -49,7 +52,14 @@ pub struct CheckArgs {
     json: bool,
 }
 
-pub fn status(args: StatusArgs) -> Result<()> {
+pub fn status(args: StatusArgs) -> Result<ExitCode> {
+    match &args.probed {
+        Some(address) => crate::probe::run(&args.pool, address),
+        None => show_status(args).map(|()| ExitCode::SUCCESS),
+    }
+}
+
+fn show_status(args: StatusArgs) -> Result<()> {
     args.pool.operate(async |host, addresses| {
         let mut traffic = Traffic::new(&args.gateway, &args.pool.path);
         let is_on_screen = args.watch && !args.json && io::stdout().is_terminal();

@@ -85,7 +85,7 @@ fn boxes_and_regions_that_are_in_use_or_of_another_pool_are_refused() {
     assert!(!Path::new(&pool.path("new.region")).exists());
 
     refuses(&mut other.command(&["add-box", &address]), "not one of this pool's");
-    refuses(&mut pool.command(&["init"]), "data");
+    assert_eq!(pool.run(&["init"]), "the pool is formatted already\n");
     pool.kill("box0");
     let region = fs::read(pool.path("box0.region")).unwrap();
     refuses(&mut start_box(&other, "box0.region", "64M", &free_address()), "another pool");

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use testkit::{Pool, Reply, eventually, is_running, refuses, scratch};
+use testkit::{Pool, Reply, eventually, finish, is_running, refuses, scratch};
 
 fn three_empty_boxes() -> Pool {
     let mut pool = Pool::unstarted(scratch());
@@ -22,6 +22,32 @@ fn init_can_be_run_at_every_start() {
     pool.run(&["put", "seat", "held"]);
     assert_eq!(pool.run(&["init", "--unless-formatted"]), "the pool is formatted already\n");
     assert_eq!(pool.run(&["get", "seat"]), "held");
+}
+
+#[test]
+fn a_box_on_an_empty_disk_is_ready_only_once_the_next_may_go() {
+    let mut pool = Pool::start(&[]);
+    pool.redis().write(0..300, 0, 100);
+    let [first, second] = ["box0", "box1"].map(|name| pool.node(name).addr);
+    let probe =
+        |pool: &Pool, address: &str| finish(&mut pool.command(&["status", "--box", address])).status.code();
+    eventually("it is ready", || probe(&pool, &first) == Some(0));
+    refuses(&mut pool.command(&["status", "--box", "nowhere:1"]), "has no box nowhere:1");
+
+    pool.kill("mender0");
+    pool.kill("box0");
+    assert_eq!([probe(&pool, &first), probe(&pool, &second)], [Some(1), Some(0)]);
+    fs::remove_file(pool.path("box0.region")).unwrap();
+    pool.revive("box0");
+    assert_eq!(probe(&pool, &first), Some(1));
+    refuses(&mut pool.command(&["init"]), "already holds data");
+    pool.run(&["init", "--unless-formatted"]);
+
+    pool.revive("mender0");
+    eventually("it has caught up", || probe(&pool, &first) == Some(0));
+    pool.kill("mender0");
+    pool.kill("box1");
+    pool.redis().verify(0..300, 0, 100);
 }
 
 #[test]

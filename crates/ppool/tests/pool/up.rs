@@ -126,7 +126,7 @@ fn a_pool_can_be_put_together_by_hand() {
         pool.spawn(role, &mut pool.command(&[role]));
     }
     eventually("a put succeeds", || finish(&mut pool.command(&["put", "seat", "held"])).status.success());
-    refuses(&mut pool.command(&["init"]), "data");
+    assert_eq!(pool.run(&["init"]), "the pool is formatted already\n");
     assert_eq!(pool.run(&["get", "seat"]), "held");
 }
 
