@@ -21,6 +21,22 @@ func (c *Client) crossing() {
 	}
 }
 
+// Long runs of writes, which a gateway may commit together, while the neighbours read.
+func (c *Client) convoy() {
+	key := func(owner int) string {
+		return fmt.Sprint("o", owner, "-", editions[owner].Load(), "-", c.rng.Intn(24))
+	}
+	ops, writes := make([]*Op, 2+c.rng.Intn(1<<(1+c.rng.Intn(7)))), c.rng.Intn(3) == 0
+	for i := range ops {
+		if ops[i] = get(key(c.id/3*3 + c.rng.Intn(3))); writes && c.rng.Intn(20) != 0 {
+			ops[i] = set(key(c.id))
+		}
+	}
+	if !c.do(ops...) || c.rng.Intn(20) == 0 {
+		editions[c.id].Add(1)
+	}
+}
+
 // A call that would have to come before itself, or after such a one. Nil if there is none. Each log is one client's, in the order sent.
 func outOfOrder(logs [][]*Op) *Op {
 	after, waits := map[*Op][]*Op{}, map[*Op]int{}
