@@ -32,6 +32,8 @@ pub enum Act {
     /// The same as a gateway does it: by an update, which finds out for itself that it need not write.
     UpdateIf,
     Increment,
+    /// Deletes the key that the puts go to.
+    Delete,
     /// Reads a value and replaces it. No other server can do that for it, and no other write can stand in for it.
     Update,
     /// The same, on another key of the counter's bucket.
@@ -111,6 +113,19 @@ pub struct Fortunes {
 }
 
 impl Fortunes {
+    pub(crate) fn note(&mut self, act: Act, round_trips: f64, outcome: Result<(), Error>) {
+        self.waits.entry(act).or_default().push(round_trips);
+        self.failures.extend(outcome.err().map(|error| (act, error)));
+    }
+
+    /// The round trips within which this share of all calls ended, but for the gets.
+    pub fn wait_of_writes(&self, share: f64) -> f64 {
+        let writes = self.waits.iter().filter(|&(&act, _)| act != Act::Get);
+        let mut waits = Vec::from_iter(writes.flat_map(|(_, waits)| waits.iter().copied()));
+        waits.sort_by(f64::total_cmp);
+        waits.get((waits.len().saturating_sub(1) as f64 * share) as usize).copied().unwrap_or(0.0)
+    }
+
     /// The round trips within which this share of an act's calls ended.
     pub fn wait(&self, act: Act, share: f64) -> f64 {
         let waits = &self.waits[&act];
@@ -129,7 +144,11 @@ impl fmt::Display for Fortunes {
             write!(out, "{act:?}: {} calls, {unknown} unknown, {refused} refused; ", waits.len())?;
             writeln!(out, "round trips: median {median:.1}, p99 {p99:.1}, longest {longest:.1}")?;
         }
-        writeln!(out, "{CALLS_AFTERWARDS} calls afterwards: {:.0} round trips", self.afterwards)?;
+        let [median, p99, longest] = [0.5, 0.99, 1.0].map(|share| self.wait_of_writes(share));
+        writeln!(out, "all but gets: median {median:.1}, p99 {p99:.1}, longest {longest:.1}")?;
+        if self.afterwards > 0.0 {
+            writeln!(out, "{CALLS_AFTERWARDS} calls afterwards: {:.0} round trips", self.afterwards)?;
+        }
         let Stats { exchanges, primary_swaps, view_changes, .. } = self.stats;
         let each = |count| count as f64 / self.waits.values().map(Vec::len).sum::<usize>() as f64;
         let (exchanges, swaps) = (each(exchanges), each(primary_swaps));
@@ -228,9 +247,7 @@ impl Crowd {
                 }
                 let (act, key) = (world.dice.pick(acts), world.dice.weighted(&keys).expect("there is a key"));
                 let (waited, outcome) = call(world, server, act, key).await;
-                let mut fortunes = fortunes.borrow_mut();
-                fortunes.waits.entry(act).or_default().push(waited.div_duration_f64(round_trip));
-                fortunes.failures.extend(outcome.err().map(|error| (act, error)));
+                fortunes.borrow_mut().note(act, waited.div_duration_f64(round_trip), outcome);
             }
         };
         let (many, loners) = servers.split_at(self.servers);
@@ -264,7 +281,12 @@ fn member(number: u64) -> (String, f64) {
 }
 
 /// How long the call took, and how it ended.
-async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration, Result<(), Error>) {
+pub(crate) async fn call(
+    world: &World,
+    server: &Server,
+    act: Act,
+    key: usize,
+) -> (Duration, Result<(), Error>) {
     let (value, counter) = (format!("{{value {key}}}"), format!("{{counter {key}}}"));
     let update = |key: String| {
         server.update([key.clone()], move |update| update.put(&key, update.value_bytes(&key).to_string()))
@@ -289,6 +311,7 @@ async fn call(world: &World, server: &Server, act: Act, key: usize) -> (Duration
             server.update([format!("{{value {key}}}")], put_if_unchanged).await
         }
         (Act::Increment, _) => server.increment(counter, 1, 0..=i64::MAX).await.map(drop),
+        (Act::Delete, _) => server.delete(value).await.map(drop),
         (Act::Update, _) => update(value).await,
         (Act::UpdateInTime, _) => {
             let renew = move |update: &mut client::Update| {
