@@ -25,7 +25,8 @@ pub struct Config {
     pub node_cache: NodeCache,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
-    /// Servers combine their increments of a counter once one has lost this many races.
+    /// An increment, a delete or a new deadline that has lost this many races is left on a box, for whichever server
+    /// writes its bucket next.
     pub combine_after_races: u32,
     /// How long the server waits for boxes and for space. Each time is taken as at least 10 µs, and at most a day.
     pub timing: Timing,

@@ -40,7 +40,7 @@ impl From<Option<SystemTime>> for Expiry {
     }
 }
 
-fn whole_ms(duration: Duration) -> u64 {
+pub(crate) fn whole_ms(duration: Duration) -> u64 {
     duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }
 

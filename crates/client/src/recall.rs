@@ -1,5 +1,5 @@
-//! Calling a write off, until something has been sent that may make it happen: its swap, its commit, or its post for a
-//! combiner. Its caller may have given up. Or another thread cannot wait until the write's own gets round to refusing it.
+//! Calling a write off, until something has been sent that may make it happen: its swap, its commit, or its post.
+//! Its caller may have given up. Or another thread cannot wait until the write's own gets round to refusing it.
 
 use std::future::poll_fn;
 use std::rc::Rc;

@@ -41,7 +41,7 @@ impl Header {
             Parsed::Sound(header) => Some(header),
             Parsed::Longer(_) | Parsed::Damaged => None,
         };
-        parse(record).or_else(|| undo_flip(record, LENGTH_BITS, parse)).or_else(|| {
+        parse(record).or_else(|| undo_flip(record, LENGTH_BITS.into_iter().flatten(), parse)).or_else(|| {
             // The length that it states is true, then.
             let header = record.get(..Header::stated_bytes(record)?)?;
             let suspects = suspects(header, header_checksum(geometry, bucket, head, &header[8..]));

@@ -4,7 +4,6 @@
 //! voucher     the author, in three places that hashes of the bucket and the rank pick, each XORed with another such hash
 //! row         8 words. A hash of the bucket and the rank picks a signature's row, and the author the place in it
 //! signature   another such hash 52 | the author's lowest bits 12
-//! note        the rank of a combiner's attempt, in half a row that its permit picks
 //! ```
 //!
 //! A voucher proves that a follower has held that very state. Only a state that has won on its primary is signed, so two
@@ -13,7 +12,6 @@
 use protocol::{BoxId, Mark, Rank};
 
 use crate::bits::{bits, checksum_words, words};
-use crate::combining::Permit;
 use crate::geometry::{Bucket, Geometry};
 
 const AUTHOR_BITS: u32 = 12;
@@ -56,12 +54,6 @@ impl Roll {
             let place = checksum_words(hash, [box_id.0.into(), turn]).checked_rem(self.bytes() / 8)?;
             Some((self.start + place * 8, author ^ checksum_words(hash, [turn])))
         })
-    }
-
-    /// Where the [note](Permit::note) of a permit is.
-    pub fn note_of(self, permit: Permit) -> Option<u64> {
-        let bytes = Permit::NOTE_BYTES as u64;
-        Some(self.start + permit.0.checked_rem(self.bytes() / bytes)? * bytes)
     }
 
     /// `None` if the author is not known, or the box has no room for a roll.

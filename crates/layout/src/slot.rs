@@ -67,9 +67,7 @@ impl Summary {
             blind: state.blind,
             unborn: state.unborn,
             outlying: state.entries.iter().any(Entry::may_be_outlying),
-            read_record: !state.history.marks.is_empty()
-                || state.stamp.is_some()
-                || (state.blind && state.guarded),
+            read_record: state.has_more_than_entries() || (state.blind && state.guarded),
         }
     }
 

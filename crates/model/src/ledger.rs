@@ -149,12 +149,8 @@ impl Ledger {
             let mut judge = |own: Mark, won: bool| {
                 let truth = if line.contains(&own) { Fate::Applied } else { Fate::Dropped };
                 if own.rank <= self.rank(committed) {
-                    let winner = self.states().map(mark).find(|it| it.rank == own.rank).map(|it| it.author);
                     for_each_history(&line, |committed, ancestors| {
                         each(doubt::fate(own, won, committed, ancestors), truth);
-                        for holder in [winner, Some(0)].into_iter().filter(|_| !won) {
-                            each(doubt::fate_by_holder(own, holder, committed, ancestors), truth);
-                        }
                     });
                 }
             };

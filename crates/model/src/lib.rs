@@ -25,6 +25,7 @@
 //! - **Witnesses.** They expose an image that lacks what was secured. [`notch`] is a model of its own, which shows that.
 //! - **Restores.** `lineage.rs` has a model of the disk that one has replaced.
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
+//! - **Posts.** `post.rs` has a model of the writes that one server makes for another.
 //! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
 //!   what this same replica once held, and never what an earlier replica held on that box. Unless a
@@ -57,6 +58,8 @@ pub mod notch;
 mod observe;
 mod old_rules;
 pub mod planted;
+#[cfg(test)]
+mod post;
 mod search;
 mod step;
 pub mod suites;

@@ -38,17 +38,6 @@ pub fn fate(own: Mark, won: bool, committed: Mark, ancestors: &[Mark]) -> Fate {
     line().find_map(tells).unwrap_or(Fate::Unknown)
 }
 
-/// The same for one who cannot know whether the swap has won. `holder` is the author of a state that a follower has
-/// held at that rank, if one is known. Only the attempt that has won a rank gets to a follower.
-pub fn fate_by_holder(own: Mark, holder: Option<u64>, committed: Mark, ancestors: &[Mark]) -> Fate {
-    // A state that folds names no author.
-    let has_won = holder.filter(|&author| author != 0).map(|author| author == own.author);
-    match fate(own, has_won == Some(true), committed, ancestors) {
-        Fate::Unknown if has_won == Some(false) => Fate::Dropped,
-        fate => fate,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -58,6 +58,7 @@ pub mod history;
 pub mod lineage;
 pub mod membership;
 pub mod note;
+pub mod post;
 pub mod rank;
 pub mod recovery;
 mod replica;

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use fabric::{ConnectError, Flush, Host, Time};
+use fabric::{ConnectError, Host, Time};
 use futures::StreamExt;
-use futures::future::{LocalBoxFuture, join_all};
-use layout::{Bucket, Order, Scratch, ValueKind, Version};
+use futures::future::LocalBoxFuture;
+use layout::{Bucket, Version};
 use replica::board::Tenant;
 use replica::{Node, Stats};
 
@@ -32,7 +32,9 @@ use crate::update::{BLOCKED, Needs, Update, VALUE_TOO_LARGE};
 use crate::write::call::Origin;
 use crate::write::dropped::{self, Lasting};
 use crate::write::once::Terms;
-use crate::{collections, combine, scan};
+use crate::write::posts;
+use crate::write::posts::order::{Order, Outcome, delete_if};
+use crate::{collections, scan};
 
 const MULTI_GET_IN_FLIGHT_MAX: usize = 256;
 /// A longer timeout is cut to this, so that no sum of times can overflow.
@@ -110,31 +112,18 @@ impl Server {
 
     /// Gives back the space that this server has reserved, which otherwise takes the pool a while. Ends all clones.
     ///
-    /// Await it before the program ends. A server may be making other servers' increments, which would end unknown.
+    /// Await it before the program ends.
     pub async fn close(&self) {
-        self.finish_chores().await;
+        self.wind_down().await;
         self.shared.node.leave().await;
     }
 
-    /// Afterwards the process can end without leaving other servers' increments unknown. Calls still work.
+    /// Waits for the work that no call waits for, and takes on no more for other servers. Calls still work.
     #[doc(hidden)]
     pub async fn wind_down(&self) {
-        self.finish_chores().await;
-        // The last receipts may not have left yet. A read is answered after them.
-        let era = self.shared.node.era();
-        let reads =
-            era.leases().map(|lease| lease.link.read(Scratch::of(lease.link.greeting()).epoch, 8, Flush::No));
-        self.shared.host().timeout(self.shared.context().suspect_after() * 8, join_all(reads)).await;
-    }
-
-    /// Takes on no more increments of other servers, and waits for the work that no call of its own waits for.
-    async fn finish_chores(&self) {
-        let outbox = &self.shared.outbox;
-        outbox.closing.set(true);
+        self.shared.outbox.closing.set(true);
         let deadline = self.deadline();
-        while outbox.serving.get() + self.shared.awaited_tasks.get() > 0
-            && self.shared.host().now() < deadline
-        {
+        while self.shared.awaited_tasks.get() > 0 && self.shared.host().now() < deadline {
             self.shared.host().sleep(self.shared.context().timing.tick).await;
         }
     }
@@ -319,19 +308,15 @@ impl Server {
     }
 
     async fn remove(&self, key: Bytes, condition: Condition) -> Result<bool, Error> {
-        let (named, terms) = (key.clone(), self.terms(Needs::Versions));
-        let delete = move |update: &mut Update, key: &Bytes| {
-            condition.holds(update.version(key)).then(|| update.delete(key)).is_some()
-        };
-        let unless_collection = move |update: &mut Update| {
-            (update.kind(&named) != Some(ValueKind::COLLECTION)).then(|| delete(update, &named))
-        };
-        if let Some(has_held) = submit::run(&self.shared, [key.clone()], terms, unless_collection).await? {
+        let terms = self.terms(Needs::Versions);
+        if let Outcome::Held(has_held) =
+            posts::write(&self.shared, key.clone(), Order::Delete(condition), terms).await?
+        {
             return Ok(has_held);
         }
         // Whoever has read the root can free its nodes.
         let (keys, until) = (vec![key.clone()], (terms.deadline, terms.recall));
-        let delete = move |update: &mut Update| delete(update, &key);
+        let delete = move |update: &mut Update| delete_if(update, &key, condition);
         Box::pin(collections::call::update(&self.shared, keys, Reading::all, until, delete)).await
     }
 
@@ -344,60 +329,16 @@ impl Server {
         by: i64,
         bounds: RangeInclusive<i64>,
     ) -> Result<Increment, Error> {
-        let key = key.into_bytes();
-        self.to_its_end(async move |server| server.add(key, by, bounds).await).await
-    }
-
-    async fn add(&self, key: Bytes, by: i64, bounds: RangeInclusive<i64>) -> Result<Increment, Error> {
-        let shared = &self.shared;
-        let (deadline, recall) = (self.deadline(), self.recall.as_ref());
-        let (bucket, fingerprint) = shared.locate(&key);
         let (least, most) = bounds.into_inner();
-        let order = Order { bucket, fingerprint, by, least, most, deadline_ms: 0, patience_ms: 0 };
-        let terms = |origin| Terms {
-            needs: Needs::Values,
-            origin,
-            deadline,
-            recall,
-            hold: None,
-            waited: Duration::ZERO,
-        };
-        if !shared.hot.combines(bucket, shared.context().tick_at.get()) {
-            match submit::increment(shared, key.clone(), order, terms(Origin::Counter)).await {
-                Err(Error::Busy) => {}
-                outcome => return outcome,
-            }
+        match self.order(key.into_bytes(), Order::Add { by, least, most }).await? {
+            Outcome::Added(increment) => Ok(increment),
+            outcome => unreachable!("an increment has come to {outcome:?}"),
         }
-        // The combiner judges this by its own clock, which may be ahead.
-        let time_left =
-            deadline.saturating_sub(shared.host().now()) + shared.context().timing.clock.tolerance;
-        let order = Order { deadline_ms: self.latest_ms() + time_left.as_millis() as u64, ..order };
-        for _ in 0..combine::POSTS_MAX {
-            if !recall.is_none_or(Recall::may_send) {
-                return Err(Error::Unavailable);
-            }
-            if let Some(outcome) = Box::pin(combine::increment(shared, &key, order, deadline, recall)).await {
-                return outcome;
-            }
-            recall.into_iter().for_each(Recall::note_in_vain);
-            match Box::pin(submit::increment(shared, key.clone(), order, terms(Origin::Unserved))).await {
-                Err(Error::Busy) => {}
-                outcome => return outcome,
-            }
-        }
-        Box::pin(submit::increment(shared, key, order, terms(Origin::Write))).await
     }
 
     /// Sets or clears a key's deadline. Returns whether the key was present.
     pub async fn expire(&self, key: impl IntoBytes, expiry: Expiry) -> Result<bool, Error> {
-        let key = key.into_bytes();
-        self.change_key(key.clone(), Needs::Entries, move |update| {
-            update.version(&key).is_some() && {
-                let expires_at_ms = update.deadline_ms(expiry);
-                update.expire_at(&key, expires_at_ms)
-            }
-        })
-        .await
+        Ok(self.order(key.into_bytes(), Order::Expire(expiry)).await? == Outcome::Held(true))
     }
 
     /// Reads and changes some keys, atomically. If it changes nothing, it is a snapshot.
@@ -583,6 +524,13 @@ impl Server {
         Lasting::new(outcome, |rest| self.shared.adopt(rest)).await
     }
 
+    async fn order(&self, key: Bytes, order: Order) -> Result<Outcome, Error> {
+        self.to_its_end(async move |server| {
+            posts::write(&server.shared, key, order, server.terms(order.needs())).await
+        })
+        .await
+    }
+
     async fn change_key<T: 'static>(
         &self,
         key: Bytes,
@@ -601,7 +549,6 @@ impl Server {
             origin: Origin::Write,
             deadline: self.deadline(),
             recall: self.recall.as_ref(),
-            hold: None,
             waited: Duration::ZERO,
         }
     }

@@ -172,7 +172,7 @@ async fn once_named<T: 'static>(
     waited: Duration,
     change: impl FnMut(&mut Update) -> T + 'static,
 ) -> Result<T, Error> {
-    let terms = Terms { needs: Needs::Values, origin: Origin::Write, deadline, recall, hold: None, waited };
+    let terms = Terms { needs: Needs::Values, origin: Origin::Write, deadline, recall, waited };
     if (1..=CALL_KEYS_MAX).contains(&keys.len()) && keys[1..].iter().all(|key| tag(key) == tag(&keys[0])) {
         return submit::run(shared, keys, terms, change).await;
     }

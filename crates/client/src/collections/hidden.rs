@@ -126,7 +126,6 @@ impl Hidden {
             origin: Origin::Write,
             deadline: self.deadline(),
             recall: None,
-            hold: None,
             waited: Duration::ZERO,
         };
         let (named, timeline) = (key.clone(), self.timeline);
@@ -157,7 +156,6 @@ impl Hidden {
                 origin: Origin::Write,
                 deadline: self.deadline(),
                 recall: None,
-                hold: None,
                 waited: Duration::ZERO,
             };
             let (named, timeline, put) = (key.clone(), self.timeline, put.clone());

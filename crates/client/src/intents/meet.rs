@@ -189,7 +189,6 @@ impl<'a> Errand<'a> {
             origin: self.origin,
             deadline: self.deadline,
             recall: self.recall,
-            hold: None,
             waited: self.waited,
         };
         let timeline = self.timeline;

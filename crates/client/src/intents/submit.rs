@@ -4,14 +4,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use layout::Order;
 
 use crate::error::Error;
 use crate::intents::meet::Errand;
 use crate::shared::Shared;
-use crate::types::Increment;
 use crate::update::{Change, MOVED, Update};
-use crate::write::call::{Origin, Trail};
+use crate::write::call::Trail;
 use crate::write::once::{Blocked, Terms, once, with_result};
 
 /// Runs `change` on keys that share a bucket, and waits for the outcome.
@@ -36,10 +34,6 @@ fn run_again<'a>(
     trail: Option<Trail>,
 ) -> LocalBoxFuture<'a, Result<(), Error>> {
     Box::pin(async move {
-        if terms.origin == Origin::Combined {
-            // The server that posted this increment would give up before a long wait ended. It had better wait for itself.
-            return Err(Error::Busy);
-        }
         let mut times_blocked = 0;
         loop {
             let errand = Errand::new(shared, terms.deadline);
@@ -78,40 +72,4 @@ pub async fn run_on_trail<T: 'static>(
     let (change, result) = with_result(change);
     submit(shared, keys, terms, trail, change).await?;
     Ok(result())
-}
-
-/// Only the text that the number would be written as, so no sign `+`, spaces or leading zeros.
-fn parse_number(text: &[u8]) -> Option<i64> {
-    let number = str::from_utf8(text).ok()?.parse().ok()?;
-    (itoa::Buffer::new().format(number).as_bytes() == text).then_some(number)
-}
-
-pub async fn increment(
-    shared: &Rc<Shared>,
-    key: Bytes,
-    order: Order,
-    terms: Terms<'_>,
-) -> Result<Increment, Error> {
-    let (keys, hold) = ([key.clone()], terms.hold.cloned());
-    let add = move |update: &mut Update| {
-        // A value of several parts is far too long for a number, and so is its first part.
-        let held = update.peek();
-        let expires_at_ms = held.and_then(|(entry, _)| entry.expires_at_ms);
-        let Some(current) = held.map_or(Some(0), |(_, text)| parse_number(text)) else {
-            return Increment::NotANumber;
-        };
-        let Some(sum) = current.checked_add(order.by).filter(|sum| (order.least..=order.most).contains(sum))
-        else {
-            return Increment::OutOfBounds(current);
-        };
-        let text = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
-        update.put_until(&key, text, expires_at_ms);
-        Increment::Done(sum)
-    };
-    run(shared, keys, terms, move |update| {
-        let result = add(update);
-        hold.iter().for_each(|hold| hold.result.set(Some(result)));
-        result
-    })
-    .await
 }

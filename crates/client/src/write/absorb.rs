@@ -79,17 +79,18 @@ impl Overtaking {
     }
 }
 
-/// Lets `state` stand in for other puts, if the batch began with one. The batch must be in the order in which it ran.
+/// Lets `state` stand in for other puts, if the batch began with one, after its posts. The batch must be in the order in which it ran.
 pub fn offer(batch: &Batch, state: &mut State) {
     // Only puts of the subject can be absorbed, so a write of another key in the batch must not take its place.
-    if let [first, _, ..] = &batch[..]
+    let own = || batch.iter().skip_while(|call| call.posted.is_some());
+    if let Some(first) = own().next().filter(|_| batch.len() > 1)
         && first.needs == Needs::Nothing
     {
         state.entries.sort_by_key(|entry| entry.fingerprint != first.keys[0].1);
     }
     let subject = state.entries.first().map(|entry| entry.fingerprint);
     let has_put_subject = |call: &Rc<Call>| Some(call.keys[0].1) == subject && call.has_changed();
-    state.blind = batch.iter().take_while(|call| call.needs == Needs::Nothing).any(has_put_subject);
+    state.blind = own().take_while(|call| call.needs == Needs::Nothing).any(has_put_subject);
 }
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.

@@ -15,20 +15,21 @@ use smallvec::SmallVec;
 
 use crate::error::Error;
 use crate::recall::Recall;
-use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs};
-use crate::write::hold::Hold;
+use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs, Update};
+use crate::write::posts::posted::Posted;
 
 /// Where a call comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Write,
-    /// An increment that would rather be combined than race many others. It is sent back for that as `Busy`.
-    Counter,
-    /// An increment that no combiner took. It races, and is sent back only once it has lost several times.
-    Unserved,
-
-    /// Another server's increment.
-    Combined,
+    /// A write that would rather be [posted](crate::write::posts) than race many others. It is sent back for that.
+    Postable,
+    /// A post of this server, whose reply has not come.
+    Inquiry,
+    /// A post from a board. It lasts for one attempt.
+    Mail,
+    /// It changes nothing, and only has its batch read the board. It lasts for one attempt.
+    Round,
     /// A get or a scan that has found an intent, or its key past its deadline.
     Get,
     /// One of the calls that make up a transaction, or that deal with an intent for a write.
@@ -36,8 +37,9 @@ pub enum Origin {
 }
 
 impl Origin {
-    pub fn has_been_posted(self) -> bool {
-        matches!(self, Origin::Unserved | Origin::Combined)
+    /// Whether no caller waits for the call here.
+    pub fn is_for_others(self) -> bool {
+        matches!(self, Origin::Mail | Origin::Round)
     }
 }
 
@@ -51,7 +53,6 @@ pub struct Terms<'a> {
     pub origin: Origin,
     pub deadline: Time,
     pub recall: Option<&'a Recall>,
-    pub hold: Option<&'a Rc<Hold>>,
     /// See [`Call::waited`].
     pub waited: Duration,
 }
@@ -98,8 +99,8 @@ pub struct Call {
     pub trail: Option<Trail>,
     /// It counts this call for as long as `sent` is set.
     pub recall: Option<Recall>,
-    /// The post that it stands for, if it is another server's increment.
-    pub hold: Option<Rc<Hold>>,
+    /// The post that it stands for, if any.
+    pub posted: Option<Rc<Posted>>,
     outcome: Cell<Option<Result<(), Error>>>,
     waker: Cell<Option<Waker>>,
 }
@@ -129,7 +130,7 @@ impl Call {
             origin,
             trail: None,
             recall: None,
-            hold: None,
+            posted: None,
             outcome: Cell::new(None),
             waker: Cell::new(None),
         }
@@ -142,6 +143,16 @@ impl Call {
     /// Whether the last run of `change` changed anything.
     pub fn has_changed(&self) -> bool {
         self.run.get() == Ok(true)
+    }
+
+    /// Runs its `change`, and notes how that went.
+    #[inline]
+    pub fn note_run(&self, update: &mut Update, change: &mut Change) -> Result<bool, Error> {
+        self.run.set(update.apply(&self.keys, self.needs, change));
+        self.grows.set(update.has_grown());
+        self.saw_time.set(update.has_seen_time());
+        self.only_reads.set(update.has_only_read);
+        self.run.get()
     }
 
     /// A swap with the last run is about to be sent. Returns false, and refuses the call, if it has been called off.
@@ -179,6 +190,7 @@ impl Call {
             if !matches!(outcome, Err(BLOCKED | CROWDED | MOVED)) {
                 drop(self.change.take());
             }
+            self.posted.iter().filter(|_| outcome.is_ok()).for_each(|posted| posted.reply());
             self.waker.take().into_iter().for_each(Waker::wake);
         }
     }

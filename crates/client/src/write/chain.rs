@@ -16,18 +16,20 @@ use futures::channel::oneshot;
 use replica::{Claims, Legacy, Step};
 
 use crate::shared::Shared;
+use crate::write::posts::mail::Round;
 
 /// What a batch leaves to the next.
 pub struct Handover {
     legacy: Legacy,
     /// What it knows once it has made its copies.
     copied: oneshot::Receiver<Legacy>,
+    round: Option<Round>,
 }
 
 impl Handover {
     /// From a step that is over. If one of its copies is still on its way, the next step finds that out for itself.
     pub fn of_finished_step(legacy: Legacy) -> Box<Handover> {
-        Box::new(Handover { legacy, copied: oneshot::channel().1 })
+        Box::new(Handover { legacy, copied: oneshot::channel().1, round: None })
     }
 }
 
@@ -37,6 +39,8 @@ pub struct Link {
     before: Option<oneshot::Receiver<Legacy>>,
     claims: Option<Claims>,
     after: Option<oneshot::Sender<Legacy>>,
+    /// The board has been asked for, by the batch before or for the next.
+    pub round: Option<Round>,
 }
 
 impl Link {
@@ -48,7 +52,7 @@ impl Link {
             return Link::default();
         }
         step.inherit(handover.legacy);
-        Link { before: Some(handover.copied), claims: step.ask_claims(), after: None }
+        Link { before: Some(handover.copied), claims: step.ask_claims(), after: None, round: handover.round }
     }
 
     /// Waits until the batch before has made its copies, and tells `step` where they are.
@@ -66,7 +70,7 @@ impl Link {
     pub fn hand_over(&mut self, step: &Step) -> Box<Handover> {
         let (after, copied) = oneshot::channel();
         self.after = Some(after);
-        Box::new(Handover { legacy: step.legacy(), copied })
+        Box::new(Handover { legacy: step.legacy(), copied, round: self.round.take() })
     }
 
     /// Lets the next batch make its copies. So does dropping the link, but that batch must then look for itself.

@@ -6,18 +6,35 @@ use std::time::Duration;
 
 use fabric::Time;
 use foldhash::fast::FixedState;
-use layout::Bucket;
-use replica::Context;
+use layout::{Bucket, State};
+use replica::{Context, Step};
 
 /// How long a server looks out for claims, and makes no [chain](crate::write::chain), once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
 const HOT_BUCKETS_MAX: usize = 1024;
-const COMBINE_MEMORY: Duration = Duration::from_secs(3);
+/// A log that has been used this long ago will [outlast](replica::register::is_spent) a post.
+const LOG_AGE_S_MAX: u32 = 1;
+const LOG_MEMORY: Duration = Duration::from_secs(1);
+
+/// What a server knows of a bucket's log of posts.
+#[derive(Clone, Copy)]
+pub struct SeenLog {
+    /// That of a state which had it.
+    pub seq: u64,
+    /// When that was the latest.
+    pub seen_at: Time,
+    /// See [`layout::Letter::floor`].
+    pub floor: u64,
+    pub receipts: usize,
+    lasts_until: Time,
+}
 
 #[derive(Default)]
 struct Hot {
     losses: u64,
-    combine_until: Time,
+    log: Option<SeenLog>,
+    /// Its last post there was worth it.
+    prefers_posts: bool,
     rivals_until: Time,
 }
 
@@ -56,15 +73,42 @@ impl HotBuckets {
         self.with(bucket, |hot| hot.rivals_until > context.host.now()).unwrap_or(false)
     }
 
-    pub fn combines(&self, bucket: Bucket, now: Time) -> bool {
-        self.with(bucket, |hot| hot.combine_until > now).unwrap_or(false)
+    /// `None` unless a write may be posted.
+    #[inline]
+    pub fn log(&self, context: &Context, bucket: Bucket) -> Option<SeenLog> {
+        self.with(bucket, |hot| hot.log).flatten().filter(|it| it.lasts_until > context.host.now())
     }
 
-    /// Begins or goes on combining, or stops.
-    pub fn keep_combining(&self, bucket: Bucket, worthwhile: bool, now: Time) {
-        self.with_place(bucket, |hot| {
-            hot.combine_until = if worthwhile { now + COMBINE_MEMORY } else { now }
+    /// `state` must be committed.
+    #[inline]
+    pub fn note_log(&self, step: &Step, state: &State) {
+        let context = step.context();
+        if let Some(posts) = state.posts.as_ref().filter(|it| context.age_s(it.used_at_s) <= LOG_AGE_S_MAX) {
+            let (seen_at, floor) = (context.host.now(), step.partition().floor.plus(0));
+            let (seq, receipts, lasts_until) =
+                (state.rank.seq, posts.log.receipts.len(), seen_at + LOG_MEMORY);
+            self.with_place(step.bucket, |hot| {
+                hot.log = Some(SeenLog { seq, seen_at, floor, receipts, lasts_until })
+            });
+        }
+    }
+
+    /// A post that left `at` some time has been served, and the bucket has just been seen at `seq`.
+    pub fn note_reply(&self, context: &Context, bucket: Bucket, at: Time, seq: u64) {
+        let (seen_at, lasts_until) = (context.host.now(), at + LOG_MEMORY);
+        self.with(bucket, |hot| {
+            hot.log = hot.log.map(|it| SeenLog { seq: seq.max(it.seq), seen_at, lasts_until, ..it })
         });
+    }
+
+    pub fn note_post(&self, bucket: Bucket, was_worthwhile: bool) {
+        self.with(bucket, |hot| hot.prefers_posts = was_worthwhile);
+    }
+
+    /// Whether a write is posted without a race first.
+    #[inline]
+    pub fn prefers_posts(&self, context: &Context, bucket: Bucket) -> bool {
+        self.with(bucket, |hot| hot.prefers_posts) == Some(true) && self.log(context, bucket).is_some()
     }
 
     pub fn losses(&self) -> Vec<(Bucket, u64)> {

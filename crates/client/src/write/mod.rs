@@ -10,11 +10,9 @@ pub(crate) mod chain;
 pub(crate) mod crowding;
 pub(crate) mod doubt;
 pub(crate) mod dropped;
-pub(crate) mod hold;
 pub(crate) mod hot_buckets;
 pub(crate) mod once;
-pub(crate) mod outbox;
-pub(crate) mod permission;
+pub(crate) mod posts;
 pub(crate) mod queue;
 pub(crate) mod quick_write;
 pub(crate) mod rivals;
@@ -23,7 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::{Bucket, Entry, Patience, State, Tier};
+use layout::{Bucket, Entry, Patience, PostLog, State, Tier};
 use protocol::guard::{Guard, Next, Run, lets_read};
 use protocol::{Mark, Rank, ReplicaSet};
 use replica::cut::Cuts;
@@ -34,8 +32,8 @@ use smallvec::{SmallVec, smallvec};
 use self::base::Wants;
 use self::call::{Batch, Call, Origin, succeed_when_confirmed};
 use self::chain::{Handover, Link};
-use self::hold::Hold;
-use self::permission::Permission;
+use self::posts::mail::{Board, Mail, Round};
+use self::posts::posted::Logbook;
 use self::queue::Turn;
 use self::rivals::Rivals;
 use crate::error::Error;
@@ -155,6 +153,7 @@ async fn drive(
             rivals.give_way(&shared, &retry, &batch).await;
         }
         let began = shared.host().now();
+        batch.retain(|call| call.origin != Origin::Mail);
         shared.queues.top_up(&turn, &mut batch, began + time_to_swap);
         follow_growth(&shared, bucket, &mut batch);
         let Some(deadline) = batch.iter().map(|call| call.deadline).max() else {
@@ -180,6 +179,12 @@ async fn drive(
             }
             Err(fault) => fault,
         };
+        // Whoever has won instead reads the board.
+        batch.retain(|call| !call.origin.is_for_others());
+        guards.lacks_room |= matches!(fault, Fault::NoSpace { .. }) && fault.is_drought();
+        if batch.is_empty() && matches!(fault, Fault::Raced) {
+            return pass(&shared, &mut turn, || None);
+        }
         // A call whose time runs out costs all the others their attempt. In a backlog the next call would cost them the
         // next one, for ever. So from now on the batch takes only calls that outlast an attempt with ease.
         let now = shared.host().now();
@@ -206,6 +211,7 @@ async fn finish(
         Ran::WithoutWriting => {
             acknowledge();
             link.await_copies(shared, step).await;
+            link.round = link.round.take().and_then(|round| round.again(shared, step));
             pass(shared, turn, || step.has_inherited().then(|| link.hand_over(step)));
             return Ok(());
         }
@@ -217,6 +223,9 @@ async fn finish(
         }
     };
     link.await_copies(shared, step).await;
+    let is_in_use = |posts: &PostLog| step.context().age_s(posts.used_at_s) <= 2;
+    let takes_posts = won.state().posts.as_deref().is_some_and(is_in_use) && turn.is_held();
+    link.round = takes_posts.then(|| Round::after(shared, step, batch)).flatten();
     // The next batch may build on it before these calls are answered. But to run that batch may keep this thread for
     // longer than they can wait.
     let hand_over = || {
@@ -258,8 +267,11 @@ async fn recover(
     let awaits_sweep = fault.is_drought();
     let has_quorum = matches!(fault, Fault::NoSpace { .. } | Fault::Revoked);
     if awaits_sweep {
-        // The server that posted an increment would give up before the sweep, so it had better wait for itself.
-        batch.iter().filter(|call| call.origin == Origin::Combined).for_each(|call| call.time_out());
+        // A post must be withdrawn meanwhile, or its write could not be refused.
+        batch
+            .iter()
+            .filter(|call| call.origin == Origin::Inquiry && call.grows.get())
+            .for_each(|call| call.time_out());
         batch.retain(|call| call.is_open());
         // That wait is long, and deletes need none. So they pass, be they in the queue or in the batch.
         pass(shared, turn, || None);
@@ -292,6 +304,11 @@ fn follow_growth(shared: &Rc<Shared>, bucket: Bucket, batch: &mut Batch) {
             return true;
         }
         let home = map.locate(&call.keys[0].0).0;
+        if call.posted.is_some() || call.origin == Origin::Round {
+            // Only this bucket has the log.
+            call.posted.iter().filter(|_| home != bucket).for_each(|posted| posted.withdraw());
+            return true;
+        }
         if call.keys[1..].iter().any(|(key, _)| map.locate(key).0 != home) {
             call.fail(PARTED);
             return false;
@@ -323,12 +340,14 @@ enum Ran {
     InDoubt(InDoubt),
 }
 
-/// What a batch remembers of [`guard`]s.
+/// What a batch remembers of [`guard`]s, and of room.
 #[derive(Default)]
 struct Guards {
     /// The last that it has set.
     own: Option<Mark>,
     wait: guard::Wait,
+    /// It has met a box without room, and so takes on no posts.
+    lacks_room: bool,
 }
 
 /// Runs `batch` in the bucket's latest state.
@@ -342,7 +361,9 @@ async fn attempt(
     guards: &Guards,
 ) -> Result<Attempt, Fault> {
     // For a time to live, any check of the clock will do that is sent after its call began.
-    let check_with_look = shared.counts_lifetimes.asks().then(|| step.ask_clock()).flatten();
+    let mut check_with_look = shared.counts_lifetimes.asks().then(|| step.ask_clock()).flatten();
+    let board = link.round.as_mut().and_then(|round| round.board.take());
+    let board = board.or_else(|| shared.hot.log(step.context(), step.bucket).and_then(|_| Board::ask(step)));
     rivals.look(shared, step, batch, guards.own.map(|mark| mark.rank)).await?;
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));
@@ -351,19 +372,35 @@ async fn attempt(
         link.await_copies(shared, step).await;
         register::settle(step).await?;
     }
-    let permission = Permission::ask(step, batch);
     let latest = Base::choose(step).await?;
     let uses_time = batch.iter().any(|call| call.uses_time.get());
     let mut is_committed = latest.is_committed();
     // The check travels with the read of the record, or else the look for the commit that it must wait for.
-    let may_meet_deadline = batch.iter().any(|call| call.needs.minds_deadlines());
+    let mut mail = None;
+    if let Some(board) = board.filter(|_| !guards.lacks_room && !step.is_short_on(ReplicaSet::ALL)) {
+        mail = Some(Box::pin(board.ask_for_letters(step)).await);
+    }
+    let letters = mail.as_ref().filter(|mail| !mail.is_empty());
+    batch.retain(|call| call.origin != Origin::Round);
+    if batch.is_empty() && letters.is_none() {
+        return Ok(Attempt::Ran(Ran::WithoutWriting));
+    }
+    check_with_look.take_if(|_| letters.is_some());
+    let may_meet_deadline = letters.is_some() || batch.iter().any(|call| call.needs.minds_deadlines());
     let expects_check = uses_time || (may_meet_deadline && shared.meets_deadlines.get());
-    let mut early_check = (expects_check && is_committed).then(|| step.ask_clock()).flatten();
+    let ask_clock = || letters.map_or_else(|| step.ask_clock(), |mail| mail.ask_clock(step));
+    let mut early_check = (expects_check && is_committed).then(ask_clock).flatten();
     if expects_check && !is_committed && !step.has_inherited() {
         latest.ask_for_commit(step);
     }
     let cuts = Cuts::of(step);
-    let base = base(shared, step, batch, &latest, &cuts).await?;
+    let (base, acknowledged) = base(shared, step, batch, &latest, &cuts, mail).await?;
+    if batch.is_empty() {
+        return Ok(Attempt::Ran(Ran::WithoutWriting));
+    }
+    if is_committed {
+        shared.hot.note_log(step, &base);
+    }
     let meets_deadline = wants(batch).meets_deadline(&base);
     let checks_clock = uses_time || meets_deadline;
     if may_meet_deadline && !base.entries.is_empty() {
@@ -380,8 +417,12 @@ async fn attempt(
     }
     // What a step has inherited may have been heard before its calls began.
     let answerable = (!step.has_inherited() && retry.races() > 0).then(|| latest.answerable(step)).flatten();
+    let mut logbook = Logbook::new(step, &base, &acknowledged);
     let Applied { mut entries, tier, has_changed, stamp, has_stamped, told_time, time_used, rests_on_time } =
-        apply(shared, step, batch, &base, retry.is_full(), answerable, guards.own);
+        apply(shared, step, batch, (&base, &mut logbook), retry.is_full(), answerable, guards.own);
+    if Rivals::joins_posters(shared, step, &base, batch) {
+        return Err(Fault::Raced);
+    }
     if time_used.is_some_and(PoolTime::is_vague) && shared.set_aside_for_clocks(step.bucket, batch) {
         return Ok(Attempt::TooEarly);
     }
@@ -420,7 +461,7 @@ async fn attempt(
         Box::pin(guards.wait.give_way(step, &base, deadline)).await?;
     }
 
-    let mut plan = latest.into_plan()?;
+    let plan = latest.into_plan()?;
     if needs_guard {
         rivals.may_write()?;
         link.await_copies(shared, step).await;
@@ -432,35 +473,34 @@ async fn attempt(
         let kept = Box::pin(cuts.keep(step, &base.entries, &entries)).await?;
         entries.extend(kept);
     }
-    if let Some(permission) = &permission {
-        plan = permission.bind(plan)?;
-    }
     // On a hot bucket the next batch would only have to set it again.
     let is_hot = || retry.races() > 0 || shared.queues.has_waiting(step.bucket);
     let guarded = rests_on_time && !entries.is_empty() && is_hot();
-    let mut state =
-        State { entries, guarded, stamp, patience: Patience::default(), ..plan.next_state(step, base) };
+    let posts = logbook.close(shared, batch);
+    let mut state = State {
+        entries,
+        guarded,
+        stamp,
+        posts,
+        patience: Patience::default(),
+        ..plan.next_state(step, base)
+    };
     rivals.advise(&mut state, batch)?;
     // Only a guard tells those who would be absorbed that this batch has a time, before which they must have begun.
     state.blind &= guarded || !rests_on_time;
     let prepared = register::prepare(step, plan, state, tier).await?;
-    if let Some(permission) = &permission {
-        Box::pin(permission.confirm(step)).await?;
-        Box::pin(permission.leave_drafts(step)).await;
-    }
     recall::look(batch.iter().filter(|call| call.has_changed()).filter_map(|call| call.recall.as_ref()))
         .await;
     // A call that has been refused in the meantime must not be applied after all. Nor must one whose time is up,
     // which no tick has seen yet if the thread was paused, or one that could end unknown.
     let now = shared.host().now();
     // The network may have turned out slower than it seemed when the call began.
-    let has_lapsed = |hold: &Rc<Hold>| shared.context().clock.now().has_passed(Some(hold.deadline_ms));
     batch
         .iter()
         .filter(|call| call.has_changed())
         .filter(|call| {
             now >= shared.swap_by(call.began, call.deadline, call.origin)
-                || call.hold.as_ref().is_some_and(has_lapsed)
+                || call.posted.as_ref().is_some_and(|posted| posted.has_lapsed(shared))
         })
         .for_each(|call| call.time_out());
     let is_in_time =
@@ -518,30 +558,37 @@ async fn confirm_latest(step: &Step, new_step: &Step, latest: &Base) -> Result<(
     latest.confirm_afresh(new_step).await
 }
 
-/// As much of the `latest` state as the batch depends on. The step gets the values that the batch reads.
+/// As much of the `latest` state as the batch depends on. The step gets the values that the batch reads, and the batch
+/// the posts in its `mail`. It also returns the receipts that those have acknowledged.
 async fn base(
     shared: &Shared,
     step: &Step,
-    batch: &Batch,
+    batch: &mut Batch,
     latest: &Base,
     cuts: &Cuts,
-) -> Result<State, Fault> {
+    mail: Option<Mail>,
+) -> Result<(State, Vec<(u64, u32)>), Fault> {
     let (_, summary) = step.holder(latest.rank())?;
     step.require_born(&summary)?;
     // Only the record shows whether a put shrinks its bucket, and so may use a reserve. Only it can be kept.
     let needs_record = latest.needs_record(step) || step.is_short_on(ReplicaSet::ALL) || !cuts.is_empty();
     if !needs_record && let Some(base) = wants(batch).base_from_summary(&summary, step.partition().floor) {
-        return Ok(base);
+        return Ok((base, Vec::new()));
     }
-    let reads_subject = wants(batch).reads_subject(&summary);
+    let reads_subject =
+        wants(batch).reads_subject(&summary) || mail.as_ref().is_some_and(|it| !it.is_empty());
     let fetch = async |source| shared.large_reads.record(step, source, reads_subject).await;
     let (source, record) = latest.record(step, fetch).await?;
     let base = record.header.state.clone();
+    let acknowledged = match mail {
+        Some(mail) => Box::pin(mail.collect(shared, step, &base, batch)).await,
+        None => Vec::new(),
+    };
     let values = wants(batch).values_in(&base);
     if !values.is_empty() {
         Box::pin(shared.large_reads.fetch(step, source, &values, None)).await?;
     }
-    Ok(base)
+    Ok((base, acknowledged))
 }
 
 /// What a batch has made of a state.
@@ -568,7 +615,7 @@ fn apply(
     shared: &Shared,
     step: &Step,
     batch: &mut Batch,
-    base: &State,
+    (base, logbook): (&State, &mut Logbook),
     full: bool,
     answerable: Option<Committed>,
     own_guard: Option<Mark>,
@@ -584,7 +631,11 @@ fn apply(
     let mut readers = Batch::new();
     for call in batch.iter().filter(may_answer) {
         let only_reads = |change: &mut Change| update.only_reads(&call.keys, call.needs, change);
-        if call.change.borrow_mut().as_mut().is_some_and(only_reads) {
+        let is_answered = match &call.posted {
+            Some(posted) => posted.is_decided_in(step, base),
+            None => call.change.borrow_mut().as_mut().is_some_and(only_reads),
+        };
+        if is_answered {
             readers.push(call.clone());
         }
     }
@@ -594,20 +645,26 @@ fn apply(
     }
     // The calls are concurrent, so any order will do. This one lets other servers' puts be absorbed.
     // And a call that has fetched a collection's nodes runs before a job's install takes them away.
-    batch.sort_by_key(|call| (call.needs != Needs::Nothing, call.waited.is_zero()));
+    batch.sort_by_key(|call| (call.posted.is_none(), call.needs != Needs::Nothing, call.waited.is_zero()));
     for call in batch.iter() {
         let mut change = call.change.borrow_mut();
         let change = change.as_mut().expect("an open call has its change");
-        call.run.set(update.apply(&call.keys, call.needs, change));
-        call.grows.set(update.has_grown());
-        call.saw_time.set(update.has_seen_time());
-        call.only_reads.set(update.has_only_read);
+        if call.posted.is_some() {
+            call.run.set(Ok(logbook.run(step, base, &mut update, call, change)));
+            call.only_reads.set(false);
+        } else {
+            _ = call.note_run(&mut update, change);
+        }
     }
     let grows = batch.iter().any(|call| call.grows.get());
     // A reader cannot answer until its expired key has been deleted, or a guard lifted, so it may use the last reserve.
-    let (has_changed, told_time) = (update.has_changed_bucket(), update.has_told_time());
-    let has_to_write =
-        |call: &Rc<Call>| call.origin == Origin::Get || (call.only_reads.get() && call.has_changed());
+    let (has_changed, told_time) =
+        (update.has_changed_bucket() || logbook.has_changed, update.has_told_time());
+    let has_to_write = |call: &Rc<Call>| {
+        call.origin == Origin::Get
+            || (call.has_changed()
+                && (call.only_reads.get() || call.posted.as_ref().is_some_and(|it| it.is_withdrawn())))
+    };
     let is_for_reader = batch.iter().any(has_to_write) || (base.guarded && !has_changed);
     let reserve = if is_for_reader { Tier::Settle } else { update.reserve() };
     // Such a batch may write its base again, which must then be whole and not made from a summary.

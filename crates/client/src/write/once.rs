@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
+use layout::{Bucket, Map};
 
 use crate::error::Error;
 use crate::shared::Shared;
@@ -14,6 +15,8 @@ use crate::write;
 pub use crate::write::call::Terms;
 use crate::write::call::{Call, Origin, Trail};
 use crate::write::quick_write::{self, QuickWrite};
+
+type Untied = Rc<RefCell<Change>>;
 
 pub fn check_key(key: &[u8]) -> Result<(), Error> {
     if key.len() > KEY_BYTES_MAX {
@@ -47,33 +50,13 @@ pub async fn once(
         shared.await_clocks(terms.deadline).await?;
     }
     let map = shared.node.map();
-    let mut bucket = None;
-    let mut named = Keys::new();
-    for key in keys {
-        check_key(map.geometry.outlying_key(&key).unwrap_or(&key))?;
-        let (located, fingerprint) = map.locate(&key);
-        if bucket.replace(located).is_some_and(|other| other != located) {
-            return Err(PARTED);
-        }
-        named.push((key, fingerprint));
-    }
-    let mut untied = None;
-    if !shared.large_tags.is_empty()
-        && !matches!(terms.origin, Origin::Get | Origin::Transaction)
-        && let [(name, fingerprint)] = &mut named[..]
-    {
-        *name = map.geometry.key_of(std::mem::take(name));
-        let naming = shared.large_tags.rename(&map, std::slice::from_mut(name));
-        untied = naming.map(|naming| tie(&mut change, naming));
-        *fingerprint = map.geometry.fingerprint(name);
-        bucket = Some(map.locate(name).0);
-    }
+    let (bucket, named, untied) = name(shared, &map, keys, terms.origin, &mut change)?;
     if shared.node.is_closed() {
         return Err(Error::Unavailable);
     }
     let _admission = shared.admit()?;
     shared.context().stats().writes += 1;
-    let (bucket, began) = (bucket.expect("a call has a key"), shared.host().now());
+    let began = shared.host().now();
     let (level, swap_by) =
         (map.partition(bucket.partition).growth.level(), shared.swap_by(began, terms.deadline, terms.origin));
     let untie = |change| untied.map_or(change, |untied| untied.replace(Box::new(|_| ())));
@@ -88,7 +71,7 @@ pub async fn once(
     }
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     (call.trail, call.arrived, call.began, call.swap_by) = (trail, arrived, began, swap_by);
-    (call.recall, call.hold) = (terms.recall.cloned(), terms.hold.cloned());
+    call.recall = terms.recall.cloned();
     call.waited = terms.waited;
     call.level.set(level);
     let call = Rc::new(call);
@@ -100,6 +83,39 @@ pub async fn once(
     unless_blocked(call.outcome().await, &call.keys, || {
         untie(call.change.take().expect("a blocked call keeps it"))
     })
+}
+
+/// The bucket of `keys`, and the names that they have there. If that takes a `change` of its own, it also returns the caller's.
+#[inline]
+pub fn name(
+    shared: &Shared,
+    map: &Map,
+    keys: impl IntoIterator<Item = Bytes>,
+    origin: Origin,
+    change: &mut Change,
+) -> Result<(Bucket, Keys, Option<Untied>), Error> {
+    let mut bucket = None;
+    let mut named = Keys::new();
+    for key in keys {
+        check_key(map.geometry.outlying_key(&key).unwrap_or(&key))?;
+        let (located, fingerprint) = map.locate(&key);
+        if bucket.replace(located).is_some_and(|other| other != located) {
+            return Err(PARTED);
+        }
+        named.push((key, fingerprint));
+    }
+    let mut untied = None;
+    if !shared.large_tags.is_empty()
+        && !matches!(origin, Origin::Get | Origin::Transaction)
+        && let [(name, fingerprint)] = &mut named[..]
+    {
+        *name = map.geometry.key_of(std::mem::take(name));
+        let naming = shared.large_tags.rename(map, std::slice::from_mut(name));
+        untied = naming.map(|naming| tie(change, naming));
+        *fingerprint = map.geometry.fingerprint(name);
+        bucket = Some(map.locate(name).0);
+    }
+    Ok((bucket.expect("a call has a key"), named, untied))
 }
 
 fn unless_blocked(
@@ -117,7 +133,7 @@ fn unless_blocked(
 }
 
 /// Has `change` [go by](Update::go_by) a `naming`. Returns it as it was.
-fn tie(change: &mut Change, naming: Rc<Naming>) -> Rc<RefCell<Change>> {
+fn tie(change: &mut Change, naming: Rc<Naming>) -> Untied {
     let untied = Rc::new(RefCell::new(std::mem::replace(change, Box::new(|_| ()))));
     let (inner, naming) = (untied.clone(), Some(naming));
     *change = Box::new(move |update| {

@@ -101,7 +101,7 @@ pub struct Start<'a> {
 /// `None` if a call is for a step from the start.
 #[inline]
 pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Terms) -> Option<Start<'a>> {
-    let is_plain = matches!(terms.origin, Origin::Write | Origin::Counter)
+    let is_plain = matches!(terms.origin, Origin::Write | Origin::Postable)
         && !matches!(terms.needs, Needs::Intents { .. } | Needs::AllNotes)
         && terms.waited.is_zero()
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));

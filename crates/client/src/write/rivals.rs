@@ -1,5 +1,5 @@
 //! What a batch of writes does about other servers that want its bucket. This is the only place where the plain path
-//! of [`write`](crate::write) meets [`absorb`], [`combine`](crate::combine) and claims.
+//! of [`write`](crate::write) meets [`absorb`], [`posts`](crate::write::posts) and claims.
 //!
 //! A write that keeps losing races [claims](replica::Claim) the bucket, and says how long it has waited. Those who
 //! have waited less stand back. So a crowd takes turns, about in the order in which it came.
@@ -12,17 +12,17 @@ use layout::State;
 use protocol::{Heard, Rank};
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
-use crate::error::Error;
 use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::absorb;
 use crate::write::call::{Batch, Call, Origin};
+use crate::write::posts::TO_BE_POSTED;
 
-/// Most losers need no swap after all: their put is absorbed, their condition fails, or their increment is combined.
+/// Most losers need no swap after all: their put is absorbed, their condition fails, or their write is posted.
 const CLAIM_AFTER_RACES: u32 = 2;
 /// A writer renews its claim with each attempt. One that stays the same for this many round trips has been left behind.
 const CLAIM_ROUND_TRIPS: u32 = 8;
-/// About how long an increment has waited by the time that a combiner has it.
+/// About how long a post has waited by the time that a batch has it.
 const POST_ROUND_TRIPS: u32 = 12;
 /// The share of other writes that look for a claim.
 pub const LISTEN_ONE_IN: u64 = 8;
@@ -54,13 +54,14 @@ impl Rivals {
                 (self.losing_since, self.discount) = (Some(context.host.now()), context.host.random() as u8);
             }
             shared.hot.note_loss(bucket);
-            if !has_posts(batch) {
+            // Those who can post need no gap in a chain.
+            let can_post = shared.hot.log(context, bucket).is_some();
+            if !(can_post
+                && batch.iter().all(|call| call.origin == Origin::Postable || call.posted.is_some()))
+            {
                 shared.hot.note_rival(context, bucket);
             }
-            send_back(batch, |call| has_raced_enough(shared, call, batch));
-            if batch.iter().any(|call| !call.is_open() && call.origin == Origin::Counter) {
-                shared.hot.keep_combining(bucket, true, context.host.now());
-            }
+            send_back(shared, batch, |call| can_post && has_raced_enough(shared, call, batch));
         } else {
             // Nobody else should wait while this batch waits for a box or for space.
             self.own = None;
@@ -74,7 +75,7 @@ impl Rivals {
             let has_put = batch.iter().any(|call| matches!(call.needs, Needs::Nothing | Needs::Versions));
             // The senior may also be a call of this server, which will come back to the queue behind this batch.
             let turn_in = if has_put || shared.fetching.get() > 0 { Duration::ZERO } else { turn_in };
-            // Many servers wait for a combiner, and it is only one that looks. The senior may be done in a moment.
+            // The senior may serve the post in a moment.
             let turn_in = if has_posts(batch) { Duration::ZERO } else { turn_in };
             // Nor may it sleep for long past the moment at which it would take the claim for one that was left behind.
             let turn_in = turn_in.min((senior.waited() / 2).saturating_sub(now - since));
@@ -86,15 +87,11 @@ impl Rivals {
 
     fn waited(&self, shared: &Shared, batch: &Batch, now: Time) -> Duration {
         let head_start = shared.context().round_trip.get() * POST_ROUND_TRIPS * u32::from(has_posts(batch));
-        // An increment that has been posted is as old as its deadline shows.
-        let posted = batch.iter().filter(|call| call.origin.has_been_posted());
-        let left = posted.map(|call| call.deadline.saturating_sub(now) + shared.post_margin());
-        let ages = left.map(|left| shared.timeout.saturating_sub(left));
         // A batch lasts for as long as new calls replace those that are absorbed. They have not waited with it.
         let oldest = batch.iter().filter(|call| call.is_open()).map(|call| call.began).min();
         let since = self.losing_since.zip(oldest).map_or(now, |(losing, oldest)| losing.max(oldest));
         let again = batch.iter().filter(|call| call.is_open() && !call.waited.is_zero());
-        let ages = ages.chain(again.map(|call| call.waited + (now - call.began)));
+        let ages = again.map(|call| call.waited + (now - call.began));
         let waited = ages.fold(now - since, Duration::max);
         // Plain puts may yet be absorbed and need no turn, so the others go first.
         let waited = if batch.iter().all(|call| call.needs == Needs::Nothing) { waited / 2 } else { waited };
@@ -144,17 +141,19 @@ impl Rivals {
         if self.senior.is_some() && !is_worth_running { Err(Fault::Raced) } else { Ok(()) }
     }
 
-    /// Leaves marks in `state` for other servers' puts and increments. An error means that the state must not be
-    /// written: another server goes first, or some calls have left the batch.
+    /// Sends back the writes that had better be posted, for others' posts are being served. Returns whether there were any.
+    pub fn joins_posters(shared: &Shared, step: &Step, base: &State, batch: &Batch) -> bool {
+        let Some(posts) = base.posts.as_ref().filter(|_| !step.has_inherited()) else { return false };
+        let latest = posts.log.receipts.iter().rev().take_while(|it| it.seq + 1 >= base.rank.seq);
+        latest.count() > 1
+            && shared.hot.log(step.context(), step.bucket).is_some()
+            && batch.iter().all(|call| call.origin == Origin::Postable || call.origin == Origin::Mail)
+            && send_back(shared, batch, Call::has_changed)
+    }
+
+    /// Leaves a mark in `state` for other servers' puts. An error means that another server goes first.
     pub fn advise(&self, state: &mut State, batch: &Batch) -> Result<(), Fault> {
         absorb::offer(batch, state);
-        // Winning this race would cost the combining server a turn, and all who wait on it.
-        if state.combined && send_back(batch, |call| call.origin == Origin::Counter) {
-            return Err(Fault::Raced);
-        }
-        // A combining server that has one post and no rival lets the others go their own way again.
-        let posts = batch.iter().filter(|call| call.origin == Origin::Combined).count();
-        state.combined = posts > usize::from(self.races == 0);
         self.may_write()
     }
 
@@ -182,7 +181,7 @@ impl Rivals {
         }
         // If the claim simply ended, all would race for the next, and the youngest would win as often as the oldest.
         // But whoever has only waited for a claim that was left behind leaves none.
-        // Nor does the time that a post has lain with a combiner show a line.
+        // Nor does the time that a post has lain on its board show a line.
         let raced = self.losing_since.map_or(Duration::ZERO, |since| waited.min(now - since));
         let has_rivals = senior.is_none() && raced > round_trip * CLAIM_ROUND_TRIPS * 2;
         let next = if has_rivals { raced * 3 / 4 } else { Duration::ZERO };
@@ -191,24 +190,19 @@ impl Rivals {
     }
 }
 
-/// The servers that have posted increments have lost their races before that, so such a batch has a head start.
+/// The servers that have posted writes have lost their races before that, so such a batch has a head start.
 fn has_posts(batch: &Batch) -> bool {
-    batch.iter().any(|call| call.origin == Origin::Combined)
+    batch.iter().any(|call| call.posted.is_some())
 }
 
-/// Whether an increment should stop racing. Nobody may start to wait for a combiner too late to be served.
+/// A race that serves many calls is worth running more often.
 fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
-    let enough = match call.origin {
-        // A race that serves many calls is worth running more often.
-        Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
-        // It would go on costing the combiner turns.
-        Origin::Unserved => 3,
-        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction => return false,
-    };
-    call.races.get() >= enough && shared.host().now() < shared.post_by(call.deadline)
+    call.races.get() >= shared.combine_after_races.saturating_add(batch.len().ilog2())
 }
 
-/// Ends some increments as `Busy`, which has them posted for a combiner. Returns whether there were any.
-fn send_back(batch: &Batch, goes: impl Fn(&Call) -> bool) -> bool {
-    batch.iter().filter(|call| call.is_open() && goes(call)).map(|call| call.fail(Error::Busy)).count() > 0
+/// Has some writes posted, if they have the time for that. Returns whether there were any.
+fn send_back(shared: &Shared, batch: &Batch, goes: impl Fn(&Call) -> bool) -> bool {
+    let has_time = |call: &Call| shared.host().now() < shared.post_by(call.deadline);
+    let going = batch.iter().filter(|call| call.origin == Origin::Postable && call.is_open() && goes(call));
+    going.filter(|call| has_time(call)).map(|call| call.fail(TO_BE_POSTED)).count() > 0
 }

@@ -33,7 +33,7 @@ const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
     ("primary_swaps", "Swaps tried on primaries", |stats| stats.primary_swaps),
     ("lost_races", "Swaps that lost to another server's and were retried", |stats| stats.lost_races),
     ("absorbed", "Puts absorbed by a concurrent put", |stats| stats.absorbed),
-    ("combined", "Increments that a combiner made", |stats| stats.combined),
+    ("combined", "Writes that were made from their posts", |stats| stats.combined),
     ("view_changes", "Changes of a bucket's primary", |stats| stats.view_changes),
     ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
     ("cache_hits", "Gets answered from the cache", |stats| stats.cache_hits),

@@ -2,9 +2,7 @@
 //! Most are given the right checksum, which neither could find.
 
 use layout::{Extent, Nameplate, Summary};
-use layout::{
-    Head, Header, Label, LabelError, Map, Order, Parsed, Post, Receipt, SLOT_BYTES, Segment, Shown, Slot,
-};
+use layout::{Head, Header, Label, LabelError, Letter, Map, Parsed, Reply, SLOT_BYTES, Segment, Shown, Slot};
 use twox_hash::XxHash3_64;
 
 use crate::samples::{self, BUCKET, GEOMETRY};
@@ -38,8 +36,8 @@ pub fn noise(word: u64, bytes: &[u8]) {
     assert_eq!(read_record(word, bytes), None);
     assert_eq!(layout::unseal::<Label>(bytes), None);
     assert_eq!(layout::unseal::<Nameplate>(bytes), None);
-    assert_eq!(Order::decode(Post(word), bytes), None);
-    assert_eq!(Receipt::decode(Post(word), bytes), None);
+    assert_eq!(Letter::decode(bytes), None);
+    assert_eq!(Reply::decode(protocol::post::Post { pen: word, number: 1, after: 0 }, bytes), None);
     for word in layout::words(bytes) {
         let segment = Segment::from_word(word);
         segment.holes(&GEOMETRY, 7, bytes);

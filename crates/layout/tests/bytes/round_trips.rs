@@ -1,11 +1,14 @@
 //! Every field survives its encoding, up to the limits of its width.
 
 use fabric::Pass;
-use layout::{Array, Bucket, Extent, Fingerprint, Head, Header, Label, MapVersion, Order, Parsed};
 use layout::{
-    Nameplate, PartitionId, Post, Receipt, SLOT_BYTES, Segment, Series, Shown, Slot, Summary, Tier,
+    Array, Bucket, Extent, Fingerprint, Head, Header, Label, Letter, MapVersion, Order, Outcome, Parsed,
+};
+use layout::{
+    Nameplate, PartitionId, Reply, SLOT_BYTES, Segment, Series, Shown, Slot, Summary, Thanks, Tier,
 };
 use proptest::prelude::*;
+use protocol::post::Post;
 
 use crate::samples::{self, BUCKET, GEOMETRY, SUMMARY_WIDTHS, bits, encode, parse, rank, room_with};
 
@@ -88,23 +91,31 @@ proptest! {
     }
 
     #[test]
-    fn orders_and_receipts_belong_to_one_post(words: [u64; 3], numbers: [i64; 3], counts: [u32; 2]) {
-        let ([fingerprint, nonce, deadline_ms], [by, least, most]) = (words, numbers);
-        let fingerprint = Fingerprint(fingerprint);
-        let (post, other) = (Post::new(fingerprint, nonce), Post::new(fingerprint, !nonce));
-        prop_assert!(post.awaits(fingerprint) && !post.claimed().awaits(fingerprint));
-        prop_assert!(!Post(post.stub()).awaits(fingerprint));
+    fn letters_replies_and_thanks_belong_to_one_post(
+        words: [u64; 3],
+        number in 1..u32::MAX,
+        keys in proptest::collection::vec(proptest::collection::vec(any::<u8>(), 0..40), 1..=Letter::ORDERS_MAX),
+    ) {
+        let [pen, after, deadline_ms] = words;
+        let first = Post { pen: pen & !7, number, after };
+        let order = |key: Vec<u8>| Order { kind: key.len() as u8, key: key.into(), words };
+        let letter = Letter { bucket: BUCKET, floor: !after, first, deadline_ms, orders: keys.into_iter().map(order).collect() };
+        let mut cell = letter.encode();
+        prop_assert_eq!(cell.len(), Letter::cell_bytes(letter.orders.iter().map(|it| &it.key)));
+        prop_assert_eq!(Letter::decode(&cell[..cell.len() - 1]), None);
 
-        let order = Order { bucket: BUCKET, fingerprint, by, least, most, deadline_ms, patience_ms: Order::PATIENCE_MS_MAX - 1 };
-        let stub = layout::StubPlace { box_id: layout::BoxId(95), slot: 2047 };
-        let bytes = order.encode(post, stub);
-        prop_assert_eq!(bytes.len(), Order::BYTES);
-        prop_assert_eq!([post, other].map(|it| Order::decode(it, &bytes)), [Some((order, stub)), None]);
+        let (place, outcome) = (letter.orders.len() - 1, Outcome { code: pen as u8, value: after as i64 });
+        let (post, reply) = (letter.post(place), Reply { outcome, seq: deadline_ms >> 8 });
+        cell[Letter::reply_offset(place)..][..Reply::BYTES].copy_from_slice(&reply.encode(post));
+        let posts = [post, Post { number: number + 1, ..post }, Post { pen: post.pen ^ 1, ..post }];
+        let replies = posts.map(|it| Reply::decode(it, &cell[Letter::reply_offset(place)..]));
+        prop_assert_eq!(replies, [Some(reply), None, None]);
+        cell.extend([7; 9]);
+        prop_assert_eq!(Letter::decode(&cell), Some(letter));
 
-        let receipt = Receipt { outcome: counts[0], company: counts[1], value: by };
-        let bytes = receipt.encode(post);
-        prop_assert_eq!(bytes.len(), Receipt::BYTES);
-        prop_assert_eq!([post, other].map(|it| Receipt::decode(it, &bytes)), [Some(receipt), None]);
+        let receipts = [(post.pen, number - 1), (post.pen, number), (post.pen, number + 1), (post.pen ^ 8, number)];
+        let thanked = receipts.map(|it| Thanks::acknowledge(&Thanks::encode(first.pen, number), it));
+        prop_assert_eq!(thanked, [true, true, false, false]);
     }
 
     #[test]

@@ -2,9 +2,12 @@
 
 use layout::{Array, BoxId, Bucket, Entry, Extent, Fingerprint, Geometry, Head, Header, Hole, Label, Role};
 use layout::{Map, MapVersion, Member, Owner, PARTS_MAX, Parsed, Partition, PartitionId, Site, Slot};
-use layout::{Nameplate, State, Summary, TagHash, Term, Version, ViewHistory, WriteId};
+use layout::{
+    Nameplate, Outcome, PostLog, Slip, State, Summary, TagHash, Term, Version, ViewHistory, WriteId,
+};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
+use protocol::post::{Log, Receipt};
 use protocol::{Generation, Mark, Rank, Replica, View, Vote};
 
 pub const GEOMETRY: Geometry = Geometry {
@@ -129,6 +132,19 @@ fn entry() -> impl Strategy<Value = Entry> {
     )
 }
 
+fn post_log() -> impl Strategy<Value = PostLog> {
+    let receipt = any::<([u64; 3], u32, u16, [u8; 2])>().prop_map(
+        |([pen, seq, value], number, slot, [code, second])| Receipt {
+            pen,
+            number,
+            seq,
+            body: Slip { outcome: Outcome { code, value: value as i64 }, slot, second },
+        },
+    );
+    (vec(receipt, 0..4), any::<(u64, u32)>())
+        .prop_map(|(receipts, (since, used_at_s))| PostLog { log: Log { since, receipts }, used_at_s })
+}
+
 pub fn header() -> impl Strategy<Value = Header> {
     let marks = vec((rank(RECORD_WIDTHS), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
     let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| ViewHistory { marks, made_at_s });
@@ -138,11 +154,11 @@ pub fn header() -> impl Strategy<Value = Header> {
         rank(RECORD_WIDTHS),
         bits(64),
         any::<bool>(),
-        any::<bool>(),
+        proptest::option::of(post_log()),
         history,
         vec(entry(), 0..6),
     )
-        .prop_map(|(promised, rank, author, blind, combined, history, entries)| Header {
+        .prop_map(|(promised, rank, author, blind, posts, history, entries)| Header {
             promised: promised.view,
             state: State {
                 plain: true,
@@ -150,7 +166,7 @@ pub fn header() -> impl Strategy<Value = Header> {
                 author,
                 blind,
                 unborn: author % 8 == 0,
-                combined,
+                posts: posts.map(Box::new),
                 guarded: author % 3 == 0,
                 patience: layout::Patience::at_least(std::time::Duration::from_micros(
                     author >> (author % 64),

@@ -114,9 +114,10 @@ fn is_due_by(entry: &Entry, time_ms: u64) -> bool {
     entry.role == Role::Kept || entry.expires_at_ms.is_some_and(|at| at < time_ms)
 }
 
-/// Whether an empty bucket takes room only for a stamp that counts no more. Any write drops that.
-fn is_spent(state: &State, now: PoolTime) -> bool {
-    state.has_only_stamp() && now.heed(state.stamp).is_none()
+/// Whether a bucket takes room for a log of posts that counts no more, or an empty one only for such a stamp. Any write drops those.
+fn is_spent(step: &Step, state: &State, now: PoolTime) -> bool {
+    (state.has_only_stamp() && now.heed(state.stamp).is_none())
+        || state.posts.as_ref().is_some_and(|posts| register::is_spent(step.context(), posts))
 }
 
 /// Looks over the buckets from the step's on. Any active replica will do: the steps that follow judge for themselves.
@@ -158,8 +159,8 @@ async fn survey(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Survey, 
         let start = step.answer(replica, ticket).await?;
         read_bytes += start.len() as u64;
         match Header::parse(geometry, *bucket, *head, start) {
-            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) && !is_spent(&it.state, now) => {
-                has_more_soon |= it.state.has_only_stamp();
+            Parsed::Sound(it) if !it.state.entries.iter().any(is_due) && !is_spent(step, &it.state, now) => {
+                has_more_soon |= it.state.has_only_stamp() || it.state.posts.is_some();
                 has_more_soon |= it.state.entries.iter().any(|entry| is_due_by(entry, soon_ms));
                 pruner.note(*bucket, &it.state.entries);
             }
@@ -197,11 +198,13 @@ async fn reap(step: &Step, pruner: &Pruner, soon: Duration) -> Result<Reaped, Fa
     let cuts = Cuts::of(step);
     let has_work = keys > 0
         || entries.iter().any(|entry| cuts.have_done_with(entry))
-        || is_spent(&record.header.state, now);
+        || is_spent(step, &record.header.state, now);
     // This takes no guard, so it leaves the bucket to the next pass while a cut is being made.
     if cuts.need_guard() || !has_work {
         let soon_ms = now.unix_ms() + soon.as_millis() as u64;
-        let is_quiet = untidy.is_empty() && !entries.iter().any(|entry| is_due_by(entry, soon_ms));
+        let is_quiet = untidy.is_empty()
+            && record.header.state.posts.is_none()
+            && !entries.iter().any(|entry| is_due_by(entry, soon_ms));
         return Ok(Reaped { untidy, is_quiet, ..Reaped::default() });
     }
     let mut next =

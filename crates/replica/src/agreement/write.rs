@@ -2,7 +2,7 @@
 //! [`commit`](crate::agreement::commit::commit). A view change is the same, with promises before the swap on the primary.
 
 use futures::future::join_all;
-use layout::{State, Tier, ViewHistory};
+use layout::{PostLog, State, Tier, ViewHistory};
 use protocol::{Heard, PerReplica, Rank, Read, Replica, ReplicaSet, Stuck, View, Write};
 use smallvec::SmallVec;
 
@@ -10,6 +10,7 @@ use crate::agreement::commit::{await_second, is_disputed, settle};
 use crate::agreement::commit_note::{self, is_noted};
 use crate::agreement::secured::commit_securely;
 use crate::agreement::twin;
+use crate::context::Context;
 use crate::space::Earmark;
 use crate::step::place::Placement;
 use crate::step::swap::Swap;
@@ -102,7 +103,7 @@ impl Plan {
         Plan { must_name_base: true, ..self }
     }
 
-    /// For an attempt that has told others its author beforehand. No other attempt may have the same.
+    /// For tests that need two authors to be alike in some way.
     pub fn by_author(self, author: u64) -> Plan {
         Plan { author: Some(author), ..self }
     }
@@ -148,12 +149,13 @@ impl Plan {
         if is_stale(step, &state.history) {
             state.history = ViewHistory::default();
         }
+        state.posts.take_if(|posts| is_spent(step.context(), posts));
         if state.stamp.is_some() {
             state.stamp = step.context().clock.now().heed(state.stamp);
         }
         if self.names_base(step) {
             state.history.marks.splice(..0, [state.mark(), base_mark]);
-            state.history.made_at_s = unix_s(step);
+            state.history.made_at_s = step.context().unix_s();
         }
         state
     }
@@ -392,12 +394,13 @@ pub(crate) async fn see_view_change_through(step: &Step) -> Result<(), Fault> {
         .and(Err(Fault::Raced))
 }
 
-fn unix_s(step: &Step) -> u32 {
-    (step.context().clock.now().unix_ms() / 1000) as u32
+/// Whether every server that could have posted on the strength of this log has had its time.
+pub fn is_spent(context: &Context, posts: &PostLog) -> bool {
+    u64::from(context.age_s(posts.used_at_s)) > context.timing.history_lifetime.as_secs() + 3
 }
 
 /// Whether every writer that could be in doubt about these view changes has had its time.
 pub fn is_stale(step: &Step, history: &ViewHistory) -> bool {
-    let age_s = || (unix_s(step).wrapping_sub(history.made_at_s) as i32).unsigned_abs();
+    let age_s = || step.context().age_s(history.made_at_s);
     !history.marks.is_empty() && u64::from(age_s()) > step.context().timing.history_lifetime.as_secs() + 1
 }

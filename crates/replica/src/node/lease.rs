@@ -202,7 +202,7 @@ impl Lease {
     }
 
     /// Reads the box's table of clocks. The calls of one frame share that read.
-    pub(crate) fn ask_for_clocks(&self) -> Ticket {
+    pub fn ask_for_clocks(&self) -> Ticket {
         let [asked, _] = &mut *self.clocks.borrow_mut();
         let ticket = self.link.ticket_if_unsent(asked).unwrap_or_else(|| clock::ask_for_table(&self.link));
         *asked = ticket.stub();

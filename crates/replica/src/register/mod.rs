@@ -8,7 +8,7 @@
 //! | write | [`look`], [`Base::choose`], [`prepare`], [`propose()`], [`Won::commit`] | [`Outcome`] |
 //! | do either without a step, if all is well | [`Flat::read`], or [`Flat::write`] and [`FlatWrite::race`] | [`Latest`], [`Raced`] |
 //! | write what may be written twice | [`look`] and [`advance`] | [`Committed`] |
-//! | learn what became of a write | [`resolve()`], or [`inquest()`] if it is another's | [`Fate`] |
+//! | learn what became of a write | [`resolve()`] | [`Fate`] |
 //! | inspect, and change nothing | [`is_refused`], [`has_odd_note`], [`false_notes`] | |
 //! | mend | [`raise`], [`tend`], [`fold()`], [`mend_notes`], [`overwrite`] | |
 
@@ -32,12 +32,11 @@ pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, kn
 pub use self::mend::{mend_notes, overwrite, raise, resume_overwrite, tend};
 pub use self::propose::{Outcome, Won, advance, plan, prepare, propose};
 pub use self::read::{finish, read, read_state, unfinished};
-pub use self::resolve::inquest::inquest;
 pub use self::resolve::{InDoubt, resolve};
 pub use crate::agreement::fold::{fold, forget_stale_history};
 use crate::agreement::secure;
 pub use crate::agreement::secured::secure_boxes;
-pub use crate::agreement::write::{Plan, Prepared, look};
+pub use crate::agreement::write::{Plan, Prepared, is_spent, look};
 use crate::step::{Fault, Step};
 
 /// Who reads a bucket. See [`protocol::cut`].

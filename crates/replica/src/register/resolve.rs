@@ -1,7 +1,5 @@
 //! Finding out what became of a write whose swap got no answer, or that no follower took. See [`protocol::doubt`].
 
-pub(super) mod inquest;
-
 use layout::State;
 use protocol::{Fate, Floor, Rank};
 

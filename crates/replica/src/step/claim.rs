@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use fabric::{Flush, Ticket};
 use layout::{Bucket, Scratch};
-use protocol::View;
+use protocol::{Replica, View};
 
 use crate::node::lease::Lease;
-use crate::step::Step;
+use crate::step::{Route, Step};
 
 /// `a hash of the bucket 32 | microseconds waited 32`, or zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,20 +43,24 @@ impl ClaimWord {
 }
 
 impl Step {
-    /// Asks for the bucket's claim. It is on the primary of the first view, or else on the next box that is willing.
+    /// Asks for the bucket's claim. It is at the [meeting place](Step::meeting_place).
     pub fn ask_claims(&self) -> Option<Claims> {
-        Some(Claims::ask(self.lease_for_claims()?, self.bucket))
+        Some(Claims::ask(self.meeting_place()?.1.lease.clone(), self.bucket))
     }
 
     /// Asks for a second claim, which is made by transactions that wait for one another.
     pub fn ask_waiters(&self) -> Option<Claims> {
-        Some(Claims::ask_on(self.lease_for_claims()?, !self.bucket.to_word()))
+        Some(Claims::ask_on(self.meeting_place()?.1.lease.clone(), !self.bucket.to_word()))
     }
 
-    fn lease_for_claims(&self) -> Option<Rc<Lease>> {
+    /// Where the writers of this bucket leave word for each other: on the primary of the first view, or else on the next box
+    /// that is willing.
+    pub fn meeting_place(&self) -> Option<(Replica, &Route)> {
         let (group, willing) = (self.group(), self.willing());
-        let replicas = [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
-        Some(self.route(replicas.into_iter().find(|&replica| willing.contains(replica))?).ok()?.lease.clone())
+        let mut replicas =
+            [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
+        let replica = replicas.find(|&replica| willing.contains(replica))?;
+        Some((replica, self.route(replica).ok()?))
     }
 }
 

@@ -210,7 +210,7 @@ impl Staging<'_> {
     fn place(&self, lease: &Lease, header: &mut Header, fresh: &[(usize, &Blob)], tier: Tier) -> Option<u64> {
         let header_bytes = header.state.header_bytes();
         let may_inline = header.state.inlines();
-        let has_only_stamp = header.state.has_only_stamp();
+        let is_passing = header.state.has_only_stamp() || header.state.posts.is_some();
         let entries = &mut header.state.entries;
         let has_hole = |bytes| lease.heap.borrow().has_hole(bytes, tier);
         let record_bytes = |first: &Entry| Head::round_up(header_bytes + first.extent().bytes as usize);
@@ -241,7 +241,7 @@ impl Staging<'_> {
 
         let external =
             entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
-        let expires = has_only_stamp || entries.iter().any(Entry::may_lapse);
+        let expires = is_passing || entries.iter().any(Entry::may_lapse);
         let whole_bytes =
             if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
         let scattered = match inline.is_some() || has_hole(whole_bytes) {

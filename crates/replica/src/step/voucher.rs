@@ -162,19 +162,6 @@ pub(crate) async fn has_voucher_on_primary(step: &Step, state: Identity) -> bool
     is_on(step, go_between(step, state.mark.rank.view), state).await
 }
 
-/// The author of the state that has been vouched for at `rank`, unless the boxes that answer name none, or several.
-pub(crate) async fn vouched_author(step: &Step, rank: Rank) -> Option<u64> {
-    let mut named = Vec::new();
-    for (replica, mask, ticket) in ask(step, step.willing(), Identity::unknown(rank)) {
-        named.extend(step.word(replica, ticket).await.map(|word| (word ^ mask, mask)));
-    }
-    // Any word names some author. So two must name the same, though their masks differ.
-    named.sort_unstable();
-    named.dedup();
-    let mut authors = named.chunk_by(|one, next| one.0 == next.0).filter(|alike| alike.len() > 1);
-    authors.next().filter(|_| authors.next().is_none()).map(|alike| alike[0].0)
-}
-
 /// Reads each place in which `keepers` may have a voucher for `state`. Returns the word that would be one, too.
 fn ask(step: &Step, keepers: ReplicaSet, state: Identity) -> Vec<(Replica, u64, Ticket)> {
     let mut asked = Vec::new();

@@ -1,0 +1,102 @@
+//! The writes that wait to be posted. A server has one letter at a time in each bucket.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use fabric::Time;
+use futures::channel::oneshot;
+use layout::{Bucket, Letter};
+
+use super::lane::Lanes;
+use super::order::{Order, Outcome};
+use crate::error::Error;
+use crate::recall::Recall;
+
+/// `None` is a write that certainly was not applied, and that its own server must now make.
+pub type Fate = Option<Result<Outcome, Error>>;
+
+#[derive(Default)]
+pub struct Outbox {
+    /// Each queue has a task that empties it, and then removes it.
+    pub waiting: RefCell<BTreeMap<Bucket, VecDeque<Waiting>>>,
+    pub lanes: Lanes,
+    /// The server makes no more states for the sake of others' posts alone.
+    pub closing: Cell<bool>,
+}
+
+pub struct Waiting {
+    pub key: Bytes,
+    pub order: Order,
+    pub deadline: Time,
+    pub recall: Option<Recall>,
+    pub fate: oneshot::Sender<Fate>,
+}
+
+impl Waiting {
+    pub fn is_given_up(&self) -> bool {
+        self.recall.as_ref().is_some_and(|recall| recall.caller.has_given_up())
+    }
+}
+
+/// Writes of one key that go as one `order`.
+pub struct Group {
+    pub order: Order,
+    pub parts: Vec<Waiting>,
+}
+
+impl Group {
+    pub fn key(&self) -> &Bytes {
+        &self.parts[0].key
+    }
+
+    /// Tells each part its share of `fate`. Returns how many were carried out.
+    pub fn end(self, mut fate: Fate) -> u64 {
+        let mut done = 0;
+        for (place, part) in self.parts.into_iter().enumerate().rev() {
+            let mut own = fate;
+            if let Some(Ok(outcome)) = fate.filter(|_| place > 0) {
+                let (former, last) = outcome.split(part.order);
+                (fate, own) = (Some(Ok(former)), Some(Ok(last)));
+            }
+            let own = own.filter(|&it| it != Ok(Outcome::Declined));
+            done += u64::from(matches!(own, Some(Ok(_))));
+            _ = part.fate.send(own);
+        }
+        done
+    }
+}
+
+impl Outbox {
+    /// The oldest writes that wait for `bucket`, for a letter of at most `room_bytes`. The first comes even if it does not fit.
+    pub fn take(&self, bucket: Bucket, room_bytes: usize) -> Vec<Group> {
+        let (mut all, mut groups) = (self.waiting.borrow_mut(), Vec::<Group>::new());
+        let Some(waiting) = all.get_mut(&bucket) else { return groups };
+        for next in std::mem::take(waiting) {
+            let mut alike = groups.iter_mut().filter(|group| *group.key() == next.key);
+            if let Some((both, group)) = alike.find_map(|it| Some((it.order.then(next.order)?, it))) {
+                group.order = both;
+                group.parts.push(next);
+            } else if groups.is_empty()
+                || (groups.len() < Letter::ORDERS_MAX
+                    && Letter::cell_bytes(groups.iter().map(Group::key).chain([&next.key])) <= room_bytes)
+            {
+                groups.push(Group { order: next.order, parts: vec![next] });
+            } else {
+                waiting.push_back(next);
+            }
+        }
+        groups
+    }
+
+    /// Undoes [`Outbox::take`], but for the writes that have been given up. Those go back to their callers.
+    pub fn put_back(&self, bucket: Bucket, groups: Vec<Group>) {
+        for waiting in groups.into_iter().flat_map(|group| group.parts).rev() {
+            if waiting.is_given_up() {
+                _ = waiting.fate.send(None);
+            } else {
+                self.waiting.borrow_mut().entry(bucket).or_default().push_front(waiting);
+            }
+        }
+    }
+}
