@@ -5,8 +5,9 @@
 //! lane       one lease's 128 units. Cell 1 is all of them, 2 and 3 are their halves, and so on
 //! cell       orders 1 | a reply for each | letter
 //! letter     checksum 8 | bucket 8 | floor 8 | pen 8 | after 8 | deadline 8 | number 4 | orders
-//! order      kind 1 | three words 24 | key length 2 | key
+//! order      kind 1 | three words 24 | key length 2 | value length 2 | key | value
 //! reply      value 8 | seq 7, code 1 | checksum 8
+//! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and crowd 1 | seq 4
 //! thanks     number 8 | checksum 8                                      one for each lease slot
 //! log        receipts 2 | zero 2 | last used 4 | since 8 | receipts
 //! receipt    pen 8 | seq 8 | value 8 | number 4 | slot 2 | code 1 | second 1
@@ -54,7 +55,7 @@ impl PostLog {
     pub(crate) const RECEIPTS_MAX: usize = 1024;
 
     pub fn receipts_max(geometry: &Geometry) -> usize {
-        (geometry.segment_bytes as usize / 8).min(PostLog::RECEIPTS_MAX)
+        (geometry.segment_bytes as usize / 2 / PostLog::RECEIPT_BYTES).min(PostLog::RECEIPTS_MAX)
     }
 
     pub(crate) fn bytes_for(receipts: usize) -> usize {
@@ -90,6 +91,7 @@ impl PostLog {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
     pub key: Bytes,
+    pub value: Bytes,
     pub kind: u8,
     pub words: [u64; 3],
 }
@@ -110,12 +112,11 @@ pub struct Letter {
 impl Letter {
     pub const ORDERS_MAX: usize = 8;
     const FIXED_BYTES: usize = 52;
-    const ORDER_BYTES: usize = 27;
+    const ORDER_BYTES: usize = 29;
 
-    /// What a cell needs for orders on these keys.
-    pub fn cell_bytes<'a>(keys: impl Iterator<Item = &'a Bytes>) -> usize {
-        1 + Letter::FIXED_BYTES
-            + keys.map(|key| Reply::BYTES + Letter::ORDER_BYTES + key.len()).sum::<usize>()
+    /// What a cell needs for orders whose keys and values have these lengths together.
+    pub fn cell_bytes(lengths: impl Iterator<Item = usize>) -> usize {
+        1 + Letter::FIXED_BYTES + lengths.map(|bytes| Reply::BYTES + Letter::ORDER_BYTES + bytes).sum::<usize>()
     }
 
     pub fn post(&self, place: usize) -> Post {
@@ -136,11 +137,13 @@ impl Letter {
         let fields = [self.bucket.to_word(), self.floor, pen, after, self.deadline_ms];
         out.extend_from_slice(fields.map(u64::to_le_bytes).as_flattened());
         out.put_u32_le(number);
-        for Order { key, kind, words } in &self.orders {
+        for Order { key, value, kind, words } in &self.orders {
             out.put_u8(*kind);
             out.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
             out.put_u16_le(key.len() as u16);
+            out.put_u16_le(value.len() as u16);
             out.extend_from_slice(key);
+            out.extend_from_slice(value);
         }
         let sum = checksum(0, &out[start + 8..]);
         out[start..start + 8].copy_from_slice(&sum.to_le_bytes());
@@ -159,8 +162,8 @@ impl Letter {
         let order = |_| {
             let mut fixed = rest.split_off(..Letter::ORDER_BYTES)?;
             let (kind, words) = (fixed.get_u8(), std::array::from_fn(|_| fixed.get_u64_le()));
-            let key = Bytes::copy_from_slice(rest.split_off(..usize::from(fixed.get_u16_le()))?);
-            Some(Order { key, kind, words })
+            let mut part = || rest.split_off(..usize::from(fixed.get_u16_le())).map(Bytes::copy_from_slice);
+            Some(Order { key: part()?, value: part()?, kind, words })
         };
         let orders = (0..count).map(order).collect::<Option<_>>()?;
         (sum == checksum(0, &covered[..covered.len() - rest.len()])).then(|| Letter {
@@ -217,6 +220,36 @@ impl Thanks {
     }
 }
 
+/// Says that some server has made a state of a bucket, and is reading its board.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sign {
+    /// It says only that a write would like to be posted, so the next state should have a log.
+    pub is_wish: bool,
+    /// The lowest bits of that state's seq.
+    pub seq: u32,
+    /// The lowest bits of the second in which it was put up.
+    pub second: u8,
+    /// One put in two to this power should be posted. The others can count on being absorbed.
+    pub odds: u8,
+    /// That state has served about two to this power of posts.
+    pub crowd: u8,
+}
+
+impl Sign {
+    pub const ODDS_MAX: u8 = 7;
+
+    pub fn to_word(self, bucket: Bucket, floor: u64) -> u64 {
+        let hash = checksum_words(floor, [bucket.to_word()]) << 48 | 1 << 63;
+        hash | u64::from(self.second) << 40 | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.crowd) << 32 | u64::from(self.seq)
+    }
+
+    pub fn from_word(word: u64, bucket: Bucket, floor: u64) -> Option<Sign> {
+        let (second, both) = ((word >> 40) as u8, (word >> 32) as u8);
+        let sign = Sign { seq: word as u32, second, is_wish: both >> 7 == 1, odds: both >> 4 & Sign::ODDS_MAX, crowd: both & 15 };
+        (sign.to_word(bucket, floor) == word).then_some(sign)
+    }
+}
+
 /// A part of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cell(pub u8);
@@ -236,7 +269,7 @@ impl Cell {
     }
 }
 
-/// Where one box has its boards, lanes and thanks.
+/// Where one box has its thanks, signs, boards and lanes.
 #[derive(Clone, Copy, Debug)]
 pub struct PostOffice {
     start: u64,
@@ -246,13 +279,16 @@ pub struct PostOffice {
 }
 
 impl PostOffice {
+    /// There are as many signs as lease slots.
+    const WORDS_BYTES: u64 = Thanks::BYTES as u64 + 8;
+
     /// What it takes with one board, and lanes for one short order each.
     pub(crate) fn bytes_min(lease_slots: u64) -> u64 {
-        lease_slots * (Thanks::BYTES as u64 + 1 + Cell::UNITS)
+        lease_slots * (PostOffice::WORDS_BYTES + 1 + Cell::UNITS)
     }
 
     pub(crate) fn within(start: u64, bytes: u64, lease_slots: u64) -> PostOffice {
-        let each = (bytes / lease_slots.max(1)).saturating_sub(Thanks::BYTES as u64 + 1);
+        let each = (bytes / lease_slots.max(1)).saturating_sub(PostOffice::WORDS_BYTES + 1);
         let unit_bytes = (each - each / 6).max(each.min(Cell::UNITS)) / Cell::UNITS;
         PostOffice { start, lease_slots, boards: 1 + each - unit_bytes * Cell::UNITS, unit_bytes }
     }
@@ -261,15 +297,19 @@ impl PostOffice {
         (u64::from(slot) < self.lease_slots).then(|| self.start + u64::from(slot) * Thanks::BYTES as u64)
     }
 
+    pub fn sign(&self, bucket: Bucket) -> u64 {
+        self.start + self.lease_slots * Thanks::BYTES as u64 + checksum_words(1, [bucket.to_word()]) % self.lease_slots * 8
+    }
+
     /// Buckets share the boards.
     pub fn board(&self, bucket: Bucket) -> Range<u64> {
         let number = checksum_words(0, [bucket.to_word()]) % self.boards;
-        let start = self.start + self.lease_slots * (Thanks::BYTES as u64 + number);
+        let start = self.start + self.lease_slots * (PostOffice::WORDS_BYTES + number);
         start..start + self.lease_slots
     }
 
     pub fn cell(&self, slot: u32, cell: Cell) -> Range<u64> {
-        let lanes = self.start + self.lease_slots * (Thanks::BYTES as u64 + self.boards);
+        let lanes = self.start + self.lease_slots * (PostOffice::WORDS_BYTES + self.boards);
         let address = |unit| lanes + (u64::from(slot) * Cell::UNITS + unit) * self.unit_bytes;
         address(cell.units().start)..address(cell.units().end)
     }

@@ -174,8 +174,12 @@ impl Crowd {
 
     fn recipe(&self, drawn: Recipe) -> Recipe {
         let (servers, partitions) = ((self.servers + self.loners.len()) as u64, self.boxes as u32);
-        let (segments, segment_bytes) =
-            if self.members > 0 { (384 + servers * 4, 128 << 10) } else { (2048 + servers * 16, 4096) };
+        let (segments, segment_bytes) = match (self.members, servers) {
+            (1.., _) => (384 + servers * 4, 128 << 10),
+            // A log of posts takes at most half of a segment, and this one may have a receipt for each server.
+            (0, 64..) => (256 + servers * 6, 32 << 10),
+            (0, _) => (2048 + servers * 16, 4096),
+        };
         Recipe {
             boxes: self.boxes,
             spares: 0,

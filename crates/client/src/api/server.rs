@@ -18,7 +18,6 @@ use crate::error::Error;
 use crate::expiry::{Expiry, from_stamp};
 use crate::export::{self, ExportError};
 use crate::intents::meet::Errand;
-use crate::intents::submit;
 use crate::into_bytes::IntoBytes;
 use crate::read::get;
 use crate::read::watermark::{self, Glance, Recency};
@@ -268,15 +267,7 @@ impl Server {
         if value.len() > VALUE_BYTES_MAX.min(self.shared.node.geometry.value_bytes_max()) {
             return Err(VALUE_TOO_LARGE);
         }
-        let keys = [key.clone()];
-        let change = Box::new(move |update: &mut Update| {
-            let expires_at_ms = update.deadline_ms(expiry);
-            update.put_until(&key, value.clone(), expires_at_ms)
-        });
-        self.to_its_end(async move |server| {
-            submit::submit(&server.shared, keys, server.terms(Needs::Nothing), None, change).await
-        })
-        .await
+        self.order(key, Order::Put { value, expiry, condition: None }).await.map(drop)
     }
 
     /// Stores a value if `condition` holds. Returns the new version, or `None` if it did not hold.
@@ -287,13 +278,11 @@ impl Server {
         expiry: Expiry,
         condition: Condition,
     ) -> Result<Option<Version>, Error> {
-        let (key, value) = (key.into_bytes(), value.into_bytes());
-        self.change_key(key.clone(), Needs::Versions, move |update| {
-            let expires_at_ms = condition.holds(update.version(&key)).then(|| update.deadline_ms(expiry))?;
-            update.put_until(&key, value.clone(), expires_at_ms);
-            update.version(&key)
-        })
-        .await
+        let put = Order::Put { value: value.into_bytes(), expiry, condition: Some(condition) };
+        match self.order(key.into_bytes(), put).await? {
+            Outcome::StoredIf(version) => Ok(version),
+            outcome => unreachable!("a put has come to {outcome:?}"),
+        }
     }
 
     /// Removes a key. Returns whether it was present.
@@ -526,19 +515,7 @@ impl Server {
 
     async fn order(&self, key: Bytes, order: Order) -> Result<Outcome, Error> {
         self.to_its_end(async move |server| {
-            posts::write(&server.shared, key, order, server.terms(order.needs())).await
-        })
-        .await
-    }
-
-    async fn change_key<T: 'static>(
-        &self,
-        key: Bytes,
-        needs: Needs,
-        change: impl FnMut(&mut Update) -> T + 'static,
-    ) -> Result<T, Error> {
-        self.to_its_end(async move |server| {
-            submit::run(&server.shared, [key], server.terms(needs), change).await
+            let terms = server.terms(order.needs()); posts::write(&server.shared, key, order, terms).await
         })
         .await
     }

@@ -345,6 +345,11 @@ impl Update {
         seen.any(|&(_, only_creates)| !only_creates || self.run == Ok(true))
     }
 
+    /// Whether a call has given `key` a deadline of which no reader knows yet.
+    pub(crate) fn has_new_deadline(&self, key: Fingerprint) -> bool {
+        self.new_deadlines.iter().any(|&(named, _)| named == key)
+    }
+
     fn has_disputed_key(&self) -> bool {
         let mut entries = self.keys.iter().filter_map(|&(_, fingerprint)| self.first_part(fingerprint));
         self.now.is_vague() && entries.any(|entry| self.now.is_disputed(entry.expires_at_ms))

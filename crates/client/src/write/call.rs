@@ -145,6 +145,11 @@ impl Call {
         self.run.get() == Ok(true)
     }
 
+    /// The same, but a receipt alone does not count.
+    pub fn is_effective(&self) -> bool {
+        self.has_changed() && self.posted.as_ref().is_none_or(|posted| posted.is_effective())
+    }
+
     /// Runs its `change`, and notes how that went.
     #[inline]
     pub fn note_run(&self, update: &mut Update, change: &mut Change) -> Result<bool, Error> {

@@ -16,7 +16,7 @@ use futures::channel::oneshot;
 use replica::{Claims, Legacy, Step};
 
 use crate::shared::Shared;
-use crate::write::posts::mail::Round;
+use crate::write::posts::round::Round;
 
 /// What a batch leaves to the next.
 pub struct Handover {
@@ -48,8 +48,10 @@ impl Link {
     #[inline]
     pub fn new(shared: &Shared, step: &Step, handover: Option<Box<Handover>>) -> Link {
         let Some(handover) = handover else { return Link::default() };
-        if shared.hot.has_rivals(shared.context(), step.bucket) {
-            return Link::default();
+        let has_rivals = || shared.hot.has_rivals(shared.context(), step.bucket);
+        if handover.round.as_ref().map_or_else(has_rivals, |round| round.stands_back) {
+            crate::tr!(shared, "chain stops");
+            return Link { round: handover.round, ..Link::default() };
         }
         step.inherit(handover.legacy);
         Link { before: Some(handover.copied), claims: step.ask_claims(), after: None, round: handover.round }
@@ -62,8 +64,9 @@ impl Link {
         {
             step.catch_up_with(legacy);
         }
-        if self.claims.as_ref().and_then(Claims::found).is_some() {
-            shared.hot.note_rival(shared.context(), step.bucket);
+        if let Some(claim) = self.claims.take_if(|it| it.has_come()).map(|it| it.found()) {
+            claim.inspect(|_| shared.hot.note_rival(shared.context(), step.bucket));
+            self.round.iter_mut().for_each(|round| round.note_claim(claim));
         }
     }
 

@@ -6,35 +6,25 @@ use std::time::Duration;
 
 use fabric::Time;
 use foldhash::fast::FixedState;
-use layout::{Bucket, State};
-use replica::{Context, Step};
+use layout::Bucket;
+use replica::Context;
+
+use crate::write::posts::sign::Served;
 
 /// How long a server looks out for claims, and makes no [chain](crate::write::chain), once it has met a rival.
 const RIVALS_ROUND_TRIPS: u32 = 32;
 const HOT_BUCKETS_MAX: usize = 1024;
-/// A log that has been used this long ago will [outlast](replica::register::is_spent) a post.
-const LOG_AGE_S_MAX: u32 = 1;
-const LOG_MEMORY: Duration = Duration::from_secs(1);
-
-/// What a server knows of a bucket's log of posts.
-#[derive(Clone, Copy)]
-pub struct SeenLog {
-    /// That of a state which had it.
-    pub seq: u64,
-    /// When that was the latest.
-    pub seen_at: Time,
-    /// See [`layout::Letter::floor`].
-    pub floor: u64,
-    pub receipts: usize,
-    lasts_until: Time,
-}
+/// How long it looks for the sign and the board at once, once it has met a log of posts.
+const LOG_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Hot {
     losses: u64,
-    log: Option<SeenLog>,
-    /// Its last post there was worth it.
-    prefers_posts: bool,
+    log_until: Time,
+    /// The sign that it has last seen up, and until when that is news.
+    served: Option<(Served, Time)>,
+    /// How many of its [rounds](crate::write::posts::round) go on.
+    rounds: u32,
     rivals_until: Time,
 }
 
@@ -73,42 +63,35 @@ impl HotBuckets {
         self.with(bucket, |hot| hot.rivals_until > context.host.now()).unwrap_or(false)
     }
 
-    /// `None` unless a write may be posted.
     #[inline]
-    pub fn log(&self, context: &Context, bucket: Bucket) -> Option<SeenLog> {
-        self.with(bucket, |hot| hot.log).flatten().filter(|it| it.lasts_until > context.host.now())
+    pub fn has_log(&self, context: &Context, bucket: Bucket) -> bool {
+        self.with(bucket, |hot| hot.log_until > context.tick_at.get()).unwrap_or(false)
     }
 
-    /// `state` must be committed.
+    pub fn note_log(&self, context: &Context, bucket: Bucket) {
+        self.with_place(bucket, |hot| hot.log_until = context.host.now() + LOG_MEMORY);
+    }
+
+    pub fn note_served(&self, context: &Context, bucket: Bucket, served: Served) {
+        self.note_log(context, bucket);
+        self.with(bucket, |hot| hot.served = Some((served, context.host.now() + context.round_trip.get())));
+    }
+
+    /// The sign of another server, if that has just been seen.
     #[inline]
-    pub fn note_log(&self, step: &Step, state: &State) {
-        let context = step.context();
-        if let Some(posts) = state.posts.as_ref().filter(|it| context.age_s(it.used_at_s) <= LOG_AGE_S_MAX) {
-            let (seen_at, floor) = (context.host.now(), step.partition().floor.plus(0));
-            let (seq, receipts, lasts_until) =
-                (state.rank.seq, posts.log.receipts.len(), seen_at + LOG_MEMORY);
-            self.with_place(step.bucket, |hot| {
-                hot.log = Some(SeenLog { seq, seen_at, floor, receipts, lasts_until })
-            });
-        }
+    pub fn served(&self, context: &Context, bucket: Bucket) -> Option<Served> {
+        let seen = self.with(bucket, |hot| hot.served.filter(|_| hot.rounds == 0)).flatten();
+        seen.filter(|&(_, until)| until > context.host.now()).map(|(served, _)| served)
     }
 
-    /// A post that left `at` some time has been served, and the bucket has just been seen at `seq`.
-    pub fn note_reply(&self, context: &Context, bucket: Bucket, at: Time, seq: u64) {
-        let (seen_at, lasts_until) = (context.host.now(), at + LOG_MEMORY);
-        self.with(bucket, |hot| {
-            hot.log = hot.log.map(|it| SeenLog { seq: seq.max(it.seq), seen_at, lasts_until, ..it })
-        });
+    pub fn count_round(&self, bucket: Bucket, change: i32) {
+        self.with_place(bucket, |hot| hot.rounds = hot.rounds.saturating_add_signed(change));
     }
 
-    pub fn note_post(&self, bucket: Bucket, was_worthwhile: bool) {
-        self.with(bucket, |hot| hot.prefers_posts = was_worthwhile);
-    }
-
-    /// Whether a write is posted without a race first.
+    /// Whether this server is the one that serves the bucket's posts.
     #[inline]
-    pub fn prefers_posts(&self, context: &Context, bucket: Bucket) -> bool {
-        self.with(bucket, |hot| hot.prefers_posts) == Some(true) && self.log(context, bucket).is_some()
+    pub fn serves(&self, bucket: Bucket) -> bool {
+        self.with(bucket, |hot| hot.rounds > 0).unwrap_or(false)
     }
 
     pub fn losses(&self) -> Vec<(Bucket, u64)> {

@@ -21,7 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::{Bucket, Entry, Patience, PostLog, State, Tier};
+use layout::{Bucket, Entry, Patience, State, Tier};
 use protocol::guard::{Guard, Next, Run, lets_read};
 use protocol::{Mark, Rank, ReplicaSet};
 use replica::cut::Cuts;
@@ -32,7 +32,8 @@ use smallvec::{SmallVec, smallvec};
 use self::base::Wants;
 use self::call::{Batch, Call, Origin, succeed_when_confirmed};
 use self::chain::{Handover, Link};
-use self::posts::mail::{Board, Mail, Round};
+use self::posts::mail::{Acknowledged, Board, Mail};
+use self::posts::round::Round;
 use self::posts::posted::Logbook;
 use self::queue::Turn;
 use self::rivals::Rivals;
@@ -145,7 +146,7 @@ async fn drive(
         Some(Stage::Unsent(legacy)) => seen = legacy,
         Some(Stage::Sent(_)) | None => {}
     }
-    let mut rivals = Rivals::default();
+    let (mut rivals, mut round) = (Rivals::default(), None);
     let mut time_to_swap = Duration::ZERO;
     let (mut guarding, mut guards) = (None, Guards::default());
     let in_doubt = loop {
@@ -162,11 +163,14 @@ async fn drive(
         retry.deadline = deadline;
         let step = retry.step();
         let mut link = Link::new(&shared, &step, handover.take());
+        link.round = link.round.or(round.take());
         seen.take().into_iter().for_each(|seen| step.go_on_from(*seen));
         guarding.take().into_iter().for_each(|legacy: Box<Legacy>| step.inherit(*legacy));
         let fault = match attempt(&shared, &step, &mut batch, &retry, &mut rivals, &mut link, &guards).await {
             Ok(Attempt::Guarded(mark)) => {
-                (guarding, guards.own) = (Some(Box::new(step.legacy())), Some(mark));
+                (guarding, guards.own, round) = (Some(Box::new(step.legacy())), Some(mark), link.round);
+                batch.extend(round.as_ref().map(Round::call));
+                crate::tr!(shared, "guard");
                 continue;
             }
             Ok(Attempt::TooEarly) => continue,
@@ -179,8 +183,13 @@ async fn drive(
             }
             Err(fault) => fault,
         };
+        crate::tr!(shared, "fault {:?} {} calls {} {:?}", bucket, match fault { Fault::Raced => "raced", Fault::NoSpace{..} => "space", _ => "other" }, batch.len(), batch.first().map(|it| it.origin));
+        // A segment is on its way. Meanwhile others had better post than race.
+        round = link.round.take().filter(|_| matches!(fault, Fault::NoSpace { .. }) && !fault.is_drought());
+        drop(link);
         // Whoever has won instead reads the board.
         batch.retain(|call| !call.origin.is_for_others());
+        batch.extend(round.as_ref().map(Round::call));
         guards.lacks_room |= matches!(fault, Fault::NoSpace { .. }) && fault.is_drought();
         if batch.is_empty() && matches!(fault, Fault::Raced) {
             return pass(&shared, &mut turn, || None);
@@ -211,8 +220,8 @@ async fn finish(
         Ran::WithoutWriting => {
             acknowledge();
             link.await_copies(shared, step).await;
-            link.round = link.round.take().and_then(|round| round.again(shared, step));
-            pass(shared, turn, || step.has_inherited().then(|| link.hand_over(step)));
+            link.round = link.round.take().and_then(|round| round.again(step));
+            pass(shared, turn, || (step.has_inherited() || link.round.is_some()).then(|| link.hand_over(step)));
             return Ok(());
         }
         Ran::InDoubt(in_doubt) => {
@@ -223,9 +232,9 @@ async fn finish(
         }
     };
     link.await_copies(shared, step).await;
-    let is_in_use = |posts: &PostLog| step.context().age_s(posts.used_at_s) <= 2;
-    let takes_posts = won.state().posts.as_deref().is_some_and(is_in_use) && turn.is_held();
-    link.round = takes_posts.then(|| Round::after(shared, step, batch)).flatten();
+    crate::tr!(shared, "won {:?} {} calls {} log {:?} blind {} guarded {}", step.bucket, won.state().rank.seq, batch.len(), won.state().posts.as_ref().map(|it| it.log.receipts.len()), won.state().blind, won.state().guarded);
+    let last = link.round.take();
+    link.round = turn.is_held().then(|| Round::after(last, shared, step, batch, won.state())).flatten();
     // The next batch may build on it before these calls are answered. But to run that batch may keep this thread for
     // longer than they can wait.
     let hand_over = || {
@@ -362,8 +371,14 @@ async fn attempt(
 ) -> Result<Attempt, Fault> {
     // For a time to live, any check of the clock will do that is sent after its call began.
     let mut check_with_look = shared.counts_lifetimes.asks().then(|| step.ask_clock()).flatten();
-    let board = link.round.as_mut().and_then(|round| round.board.take());
-    let board = board.or_else(|| shared.hot.log(step.context(), step.bucket).and_then(|_| Board::ask(step)));
+    let takes_posts = !guards.lacks_room && !step.is_short_on(ReplicaSet::ALL);
+    let mut board = link.round.as_mut().and_then(|round| round.board.take()).filter(|_| takes_posts);
+    let mut mail = None;
+    if let Some(board) = board.take_if(|_| step.has_inherited()) {
+        mail = Some(Box::pin(board.ask_for_letters(step)).await);
+    } else if takes_posts && shared.hot.has_log(step.context(), step.bucket) {
+        board = Board::ask(step, None);
+    }
     rivals.look(shared, step, batch, guards.own.map(|mark| mark.rank)).await?;
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));
@@ -376,8 +391,9 @@ async fn attempt(
     let uses_time = batch.iter().any(|call| call.uses_time.get());
     let mut is_committed = latest.is_committed();
     // The check travels with the read of the record, or else the look for the commit that it must wait for.
-    let mut mail = None;
-    if let Some(board) = board.filter(|_| !guards.lacks_room && !step.is_short_on(ReplicaSet::ALL)) {
+    // A batch that has no call of its own is there for nothing else.
+    let needs_board = batch.iter().any(|call| matches!(call.origin, Origin::Round | Origin::Inquiry));
+    if let Some(board) = board.filter(|board| board.has_come() || needs_board) {
         mail = Some(Box::pin(board.ask_for_letters(step)).await);
     }
     let letters = mail.as_ref().filter(|mail| !mail.is_empty());
@@ -388,8 +404,10 @@ async fn attempt(
     check_with_look.take_if(|_| letters.is_some());
     let may_meet_deadline = letters.is_some() || batch.iter().any(|call| call.needs.minds_deadlines());
     let expects_check = uses_time || (may_meet_deadline && shared.meets_deadlines.get());
-    let ask_clock = || letters.map_or_else(|| step.ask_clock(), |mail| mail.ask_clock(step));
-    let mut early_check = (expects_check && is_committed).then(ask_clock).flatten();
+    let mut early_check = match letters {
+        Some(letters) => letters.check_of_clock(latest.rank()),
+        None => (expects_check && is_committed).then(|| step.ask_clock()).flatten(),
+    };
     if expects_check && !is_committed && !step.has_inherited() {
         latest.ask_for_commit(step);
     }
@@ -398,8 +416,8 @@ async fn attempt(
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));
     }
-    if is_committed {
-        shared.hot.note_log(step, &base);
+    if base.posts.is_some() {
+        shared.hot.note_log(step.context(), step.bucket);
     }
     let meets_deadline = wants(batch).meets_deadline(&base);
     let checks_clock = uses_time || meets_deadline;
@@ -420,9 +438,6 @@ async fn attempt(
     let mut logbook = Logbook::new(step, &base, &acknowledged);
     let Applied { mut entries, tier, has_changed, stamp, has_stamped, told_time, time_used, rests_on_time } =
         apply(shared, step, batch, (&base, &mut logbook), retry.is_full(), answerable, guards.own);
-    if Rivals::joins_posters(shared, step, &base, batch) {
-        return Err(Fault::Raced);
-    }
     if time_used.is_some_and(PoolTime::is_vague) && shared.set_aside_for_clocks(step.bucket, batch) {
         return Ok(Attempt::TooEarly);
     }
@@ -476,7 +491,7 @@ async fn attempt(
     // On a hot bucket the next batch would only have to set it again.
     let is_hot = || retry.races() > 0 || shared.queues.has_waiting(step.bucket);
     let guarded = rests_on_time && !entries.is_empty() && is_hot();
-    let posts = logbook.close(shared, batch);
+    let posts = logbook.close(shared, rivals.is_log_wished);
     let mut state = State {
         entries,
         guarded,
@@ -567,7 +582,7 @@ async fn base(
     latest: &Base,
     cuts: &Cuts,
     mail: Option<Mail>,
-) -> Result<(State, Vec<(u64, u32)>), Fault> {
+) -> Result<(State, Acknowledged), Fault> {
     let (_, summary) = step.holder(latest.rank())?;
     step.require_born(&summary)?;
     // Only the record shows whether a put shrinks its bucket, and so may use a reserve. Only it can be kept.
@@ -645,7 +660,12 @@ fn apply(
     }
     // The calls are concurrent, so any order will do. This one lets other servers' puts be absorbed.
     // And a call that has fetched a collection's nodes runs before a job's install takes them away.
-    batch.sort_by_key(|call| (call.posted.is_none(), call.needs != Needs::Nothing, call.waited.is_zero()));
+    // Beside posts the puts come last, or the deadlines that they set would take a guard. And so do those with a condition.
+    if batch.iter().any(|call| call.posted.is_some()) {
+        batch.sort_by_key(|call| (call.needs == Needs::Nothing, call.posted.as_ref().is_some_and(|it| it.is_put), call.waited.is_zero()));
+    } else {
+        batch.sort_by_key(|call| (call.needs != Needs::Nothing, call.waited.is_zero()));
+    }
     for call in batch.iter() {
         let mut change = call.change.borrow_mut();
         let change = change.as_mut().expect("an open call has its change");

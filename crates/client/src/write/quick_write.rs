@@ -22,6 +22,8 @@ use crate::update::{Change, Keys, Needs, Update};
 use crate::write::base::Wants;
 use crate::write::call::{Origin, Terms};
 use crate::write::chain::Handover;
+use crate::write::posts::TO_BE_POSTED;
+use crate::write::posts::sign::{Glance, Served};
 use crate::write::queue::Turn;
 use crate::write::rivals::LISTEN_ONE_IN;
 use crate::write::{self, Left, Stage, is_old};
@@ -106,7 +108,8 @@ pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Te
         && terms.waited.is_zero()
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));
     let has_rivals = shared.hot.has_rivals(shared.context(), bucket) || shared.overtaking.has_score(bucket);
-    (is_plain && (!has_rivals || may_watch(shared, terms))).then_some(())?;
+    let may_post = || terms.origin == Origin::Postable && shared.hot.has_log(shared.context(), bucket);
+    (is_plain && (!has_rivals || ((may_watch(shared, terms) || may_post()) && !shared.hot.serves(bucket)))).then_some(())?;
     let (turn, _watch) = match shared.queues.take_turn(bucket) {
         Some(turn) => (turn, None),
         // Without rivals, to share the next batch is quicker.
@@ -143,7 +146,12 @@ impl<'a> QuickWrite<'a> {
         let mut listens = start.has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
         let (mut idle_looks, mut has_run_at) = (0, None);
+        let may_post = self.terms.origin == Origin::Postable && self.began < shared.post_by(self.terms.deadline);
+        let (mut has_log, mut awaits_until) = (may_post && shared.hot.has_log(shared.context(), bucket), None);
+        known.take_if(|_| has_log);
         for _ in 0..LOOKS_MAX {
+            let glance = known.is_none().then(|| Glance::ask(flat.lease(flat.meeting_place()), bucket));
+            let (mut is_served, mut answer) = (false, None);
             // For a time to live, any check of the clock will do that is sent after its call began.
             let check = shared.counts_lifetimes.asks().then(|| flat.ask_clock(Replica::A));
             let (claims, heads) = (listens.then(|| flat.ask_claims()), flat.heads());
@@ -159,12 +167,30 @@ impl<'a> QuickWrite<'a> {
                     write::pass(shared, &mut turn.1, || None);
                     return Ok(Ok(()));
                 }
+                let floor = era.map.partition(bucket.partition).floor.plus(0);
+                write.opens_log = glance.as_ref().is_some_and(|it| it.shows_wish(shared.context(), bucket, floor));
+                if may_post && write.summary().read_record {
+                    has_log = true;
+                    if let Some(served) = glance.and_then(|it| it.served(shared.context(), bucket, floor, write.summary())) {
+                        shared.hot.note_served(shared.context(), bucket, served);
+                        is_served = true;
+                        if !self.awaits_other_put(served, &mut awaits_until) && !self.is_answered(&era, &mut write).await.is_some_and(|outcome| { answer = Some(outcome); true }) {
+                            answer = Some(Err(TO_BE_POSTED));
+                        }
+                    }
+                }
+                if let Some(outcome) = answer {
+                    write::pass(shared, &mut turn.1, || None);
+                    return Ok(outcome);
+                } else if is_served {
+                    continue;
+                }
                 if !start.has_rivals && races == 0 && shared.queues.has_waiting(bucket) {
                     // One state will do for them all.
                     stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
                     break;
                 }
-                let may_race = write.is_at_rest() && !is_claimed && turn.has_or_takes();
+                let may_race = write.is_at_rest() && (!is_claimed || write.opens_log) && turn.has_or_takes();
                 let rank = Some(write.summary().rank());
                 if may_race || (self.terms.needs == Needs::Versions && has_run_at != rank) {
                     has_run_at = rank;
@@ -203,7 +229,7 @@ impl<'a> QuickWrite<'a> {
                 }
             }
             if has_looked
-                && (idle_looks == IDLE_LOOKS_MAX || !may_watch(shared, self.terms) || !flat.goes_on())
+                && (idle_looks == IDLE_LOOKS_MAX || !(has_log || may_watch(shared, self.terms)) || !flat.goes_on())
             {
                 // A step must read a claim for itself.
                 stage = Stage::Unsent(flat.legacy().filter(|_| !is_claimed).map(Box::new));
@@ -211,6 +237,25 @@ impl<'a> QuickWrite<'a> {
             }
         }
         Err(Box::new(Left { turn: turn.take(), races, ceiling, stage }))
+    }
+
+    /// Whether a put counts on being absorbed by one that is posted. It does so `until` some state, and for a limited time.
+    fn awaits_other_put(&self, served: Served, until: &mut Option<(u64, Time)>) -> bool {
+        let (context, is_busy) = (self.shared.context(), self.shared.outbox.is_busy(self.bucket));
+        if self.terms.needs != Needs::Nothing {
+            return false;
+        }
+        let &mut (seq, time) = until.get_or_insert_with(|| {
+            let waits = is_busy || !context.host.random().is_multiple_of(1 << served.sign.odds);
+            (served.seq + crate::knob("AWAIT", 3) as u64, context.host.now() + context.round_trip.get() * 8 * u32::from(waits))
+        });
+        served.seq < seq && context.host.now() < time
+    }
+
+    /// The outcome of a call that turns out to change nothing, such as a put whose condition is false.
+    async fn is_answered(&mut self, era: &Era, write: &mut FlatWrite<'_, '_>) -> Option<Result<(), Error>> {
+        (self.terms.needs == Needs::Versions && crate::knob("EVAL", 1) == 1).then_some(())?;
+        if let Attempt::Answered(outcome) = self.attempt(era, write, None, false).await { Some(outcome) } else { None }
     }
 
     /// Whether a rival has claimed the bucket. If so, the next writes look out for it too.

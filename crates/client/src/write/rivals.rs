@@ -15,6 +15,7 @@ use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::absorb;
+use crate::write::posts::sign::Glance;
 use crate::write::call::{Batch, Call, Origin};
 use crate::write::posts::TO_BE_POSTED;
 
@@ -43,6 +44,8 @@ pub struct Rivals {
     /// The claim that this batch stands back for.
     senior: Option<Senior>,
     own: Option<Claim>,
+    /// Some server would like to post its write.
+    pub is_log_wished: bool,
 }
 
 impl Rivals {
@@ -54,14 +57,10 @@ impl Rivals {
                 (self.losing_since, self.discount) = (Some(context.host.now()), context.host.random() as u8);
             }
             shared.hot.note_loss(bucket);
-            // Those who can post need no gap in a chain.
-            let can_post = shared.hot.log(context, bucket).is_some();
-            if !(can_post
-                && batch.iter().all(|call| call.origin == Origin::Postable || call.posted.is_some()))
-            {
-                shared.hot.note_rival(context, bucket);
-            }
-            send_back(shared, batch, |call| can_post && has_raced_enough(shared, call, batch));
+            shared.hot.note_rival(context, bucket);
+            // The winner reads the board.
+            let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| !posted.insists.get());
+            batch.iter().filter(yields).filter(|_| self.senior.is_none()).for_each(|call| call.fail(TO_BE_POSTED));
         } else {
             // Nobody else should wait while this batch waits for a box or for space.
             self.own = None;
@@ -113,7 +112,7 @@ impl Rivals {
             // States above those that it has heard of may have been committed before its calls began.
             return register::look(step).await;
         }
-        if self.races == 0 && shared.overtaking.begin(step, batch) {
+        if self.races == 0 && !shared.hot.has_log(shared.context(), step.bucket) && shared.overtaking.begin(step, batch) {
             Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
             if batch.is_empty() {
                 return Ok(());
@@ -126,8 +125,11 @@ impl Rivals {
             || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
         let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
+        let place = step.meeting_place();
+        let glance = place.map(|(_, route)| Glance::ask(&route.lease, step.bucket));
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
+        glance.into_iter().for_each(|glance| self.is_log_wished = heed_sign(shared, step, batch, &glance));
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
         let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
@@ -139,16 +141,6 @@ impl Rivals {
         let must_swap = |call: &Rc<Call>| call.needs == Needs::Nothing || call.has_changed();
         let is_worth_running = self.races.is_multiple_of(4) || !batch.iter().all(must_swap);
         if self.senior.is_some() && !is_worth_running { Err(Fault::Raced) } else { Ok(()) }
-    }
-
-    /// Sends back the writes that had better be posted, for others' posts are being served. Returns whether there were any.
-    pub fn joins_posters(shared: &Shared, step: &Step, base: &State, batch: &Batch) -> bool {
-        let Some(posts) = base.posts.as_ref().filter(|_| !step.has_inherited()) else { return false };
-        let latest = posts.log.receipts.iter().rev().take_while(|it| it.seq + 1 >= base.rank.seq);
-        latest.count() > 1
-            && shared.hot.log(step.context(), step.bucket).is_some()
-            && batch.iter().all(|call| call.origin == Origin::Postable || call.origin == Origin::Mail)
-            && send_back(shared, batch, Call::has_changed)
     }
 
     /// Leaves a mark in `state` for other servers' puts. An error means that another server goes first.
@@ -184,7 +176,9 @@ impl Rivals {
         // Nor does the time that a post has lain on its board show a line.
         let raced = self.losing_since.map_or(Duration::ZERO, |since| waited.min(now - since));
         let has_rivals = senior.is_none() && raced > round_trip * CLAIM_ROUND_TRIPS * 2;
-        let next = if has_rivals { raced * 3 / 4 } else { Duration::ZERO };
+        let can_post = |call: &Rc<Call>| call.origin == Origin::Postable || call.posted.is_some();
+        let all_post = batch.iter().all(can_post);
+        let next = if has_rivals && !all_post { raced * 3 / 4 } else { Duration::ZERO };
         let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
         self.own = has_lost_enough.then(|| claims.make(waited, next));
     }
@@ -195,14 +189,26 @@ fn has_posts(batch: &Batch) -> bool {
     batch.iter().any(|call| call.posted.is_some())
 }
 
-/// A race that serves many calls is worth running more often.
-fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
-    call.races.get() >= shared.combine_after_races.saturating_add(batch.len().ilog2())
-}
-
-/// Has some writes posted, if they have the time for that. Returns whether there were any.
-fn send_back(shared: &Shared, batch: &Batch, goes: impl Fn(&Call) -> bool) -> bool {
-    let has_time = |call: &Call| shared.host().now() < shared.post_by(call.deadline);
-    let going = batch.iter().filter(|call| call.origin == Origin::Postable && call.is_open() && goes(call));
-    going.filter(|call| has_time(call)).map(|call| call.fail(TO_BE_POSTED)).count() > 0
+/// If the bucket's sign is up, it sends back the writes that can be posted and have the time for it. If not, it wishes for a log
+/// for those that keep losing. Returns whether any server has.
+fn heed_sign(shared: &Shared, step: &Step, batch: &mut Batch, glance: &Glance) -> bool {
+    let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
+    let top = step.judge(Heard::top).and_then(|top| step.holder(top).ok());
+    let can_post = |call: &&Rc<Call>| call.origin == Origin::Postable && context.host.now() < shared.post_by(call.deadline);
+    if let Some(served) = top.and_then(|(_, summary)| glance.served(context, bucket, floor, &summary)) {
+        if !shared.hot.serves(bucket) {
+            shared.hot.note_served(context, bucket, served);
+            batch.iter().filter(can_post).for_each(|call| call.fail(TO_BE_POSTED));
+            batch.retain(|call| call.is_open());
+        }
+        return false;
+    }
+    // A put needs no win once it is absorbed, or its condition is false.
+    let keeps_losing = |call: &&Rc<Call>| {
+        let is_put = call.needs == Needs::Nothing;
+        call.races.get() >= shared.combine_after_races + if is_put { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0)
+    };
+    let place = batch.iter().filter(keeps_losing).find(can_post).and_then(|_| step.meeting_place());
+    place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
+    place.is_some() || glance.shows_wish(context, bucket, floor)
 }

@@ -98,10 +98,10 @@ proptest! {
     ) {
         let [pen, after, deadline_ms] = words;
         let first = Post { pen: pen & !7, number, after };
-        let order = |key: Vec<u8>| Order { kind: key.len() as u8, key: key.into(), words };
+        let order = |key: Vec<u8>| Order { kind: key.len() as u8, value: key[key.len() / 2..].to_vec().into(), key: key.into(), words };
         let letter = Letter { bucket: BUCKET, floor: !after, first, deadline_ms, orders: keys.into_iter().map(order).collect() };
         let mut cell = letter.encode();
-        prop_assert_eq!(cell.len(), Letter::cell_bytes(letter.orders.iter().map(|it| &it.key)));
+        prop_assert_eq!(cell.len(), Letter::cell_bytes(letter.orders.iter().map(|it| it.key.len() + it.value.len())));
         prop_assert_eq!(Letter::decode(&cell[..cell.len() - 1]), None);
 
         let (place, outcome) = (letter.orders.len() - 1, Outcome { code: pen as u8, value: after as i64 });

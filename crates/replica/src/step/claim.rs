@@ -85,6 +85,10 @@ impl Claims {
             .max_by_key(|it| it.waited())
     }
 
+    pub fn has_come(&self) -> bool {
+        self.answer.peek().is_some()
+    }
+
     /// Waits for the answer, for whoever has nothing else to read meanwhile.
     pub async fn answered(&self) {
         _ = self.answer.clone().await;

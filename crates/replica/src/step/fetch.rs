@@ -43,6 +43,8 @@ impl Step {
 
     /// Starts reading the record that a replica's head names: all of it, or enough for most headers.
     pub fn ask_record(&self, replica: Replica, whole: bool) {
+        // Such a header is often longer than most.
+        let whole = whole || self.summary(replica).is_some_and(|it| it.read_record);
         let Some((_, Head::Record { extent, .. })) = self.readable_head(replica) else { return };
         let Ok(Route { lease, .. }) = self.route(replica) else { return };
         let sight = &mut self.sights.borrow_mut()[replica];

@@ -1,4 +1,4 @@
-//! Increments, deletes and new deadlines on a bucket that many servers want.
+//! Puts, deletes, increments and new deadlines on a bucket that many servers want.
 //!
 //! Racing servers get one write through in about five round trips, however well they take turns. So such a write that keeps
 //! losing leaves itself on a box as a [post](protocol::post), and whoever makes the bucket's next state applies all that
@@ -8,10 +8,11 @@
 //! - [`outbox`]: those of this server that wait for a letter. Alike ones go as one order.
 //! - [`lane`]: this server's room on one box.
 //! - [`poster`]: posting a letter, and learning its fate.
+//! - [`round`]: serving posts for as long as they come, under a [`sign`] that tells others to post.
 //! - [`mail`]: reading other servers' letters into a batch.
 //! - [`posted`]: running a post in a state, and keeping the log.
 //!
-//! Puts are not posted. Any number of them are [absorbed](super::absorb) by one, and no value has to travel for that.
+//! Of a crowd of puts only a few are posted. Those [absorb](super::absorb) the rest, whose values need not travel.
 
 pub(crate) mod lane;
 pub(crate) mod mail;
@@ -19,7 +20,10 @@ pub(crate) mod order;
 pub(crate) mod outbox;
 pub(crate) mod posted;
 pub(crate) mod poster;
+pub(crate) mod round;
+pub(crate) mod sign;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -29,43 +33,54 @@ use crate::error::Error;
 use crate::intents::submit;
 use crate::recall::Recall;
 use crate::shared::Shared;
-use crate::update::Update;
+use crate::update::{Needs, Update};
 use crate::write::call::{Origin, Terms};
 
 /// A call has stopped racing, and has changed nothing. No caller sees this.
 pub(crate) const TO_BE_POSTED: Error = Error::Invalid("the write is to be posted");
 /// A write that has been posted this often in vain races to its end.
-const POSTS_MAX: u32 = 4;
+const POSTS_MAX: u32 = 8;
 
 /// Carries out `order`: by a race, or by a post if the bucket is contended.
-pub async fn write(
-    shared: &Rc<Shared>,
-    key: Bytes,
-    order: Order,
-    terms: Terms<'_>,
-) -> Result<Outcome, Error> {
+pub async fn write(shared: &Rc<Shared>, key: Bytes, order: Order, terms: Terms<'_>) -> Result<Outcome, Error> {
     // A post may be applied for a while after its caller has given up. An increment then replaces no newer value.
-    let may_post = terms.recall.is_none() || matches!(order, Order::Add { .. });
+    let is_add = matches!(order, Order::Add { .. });
+    let may_post = (terms.recall.is_none() || is_add) && (crate::knob("PUTS", 1) == 1 || !matches!(order, Order::Put { .. }));
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
-    let mut races = !may_post || !shared.hot.prefers_posts(shared.context(), shared.locate(&key).0);
+    // Other writes may need no post after a look.
+    let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
     loop {
         if races {
-            let (origin, named) =
-                (if posts_left > 0 { Origin::Postable } else { Origin::Write }, key.clone());
-            let run = move |update: &mut Update| order.run(update, &named);
-            match submit::run(shared, [key.clone()], Terms { origin, ..terms }, run).await {
+            let origin = if posts_left > 0 { Origin::Postable } else { Origin::Write };
+            match race(shared, &key, &order, Terms { origin, ..terms }).await {
                 Err(TO_BE_POSTED) => {}
                 outcome => return outcome,
             }
         }
+        let fits = |lease| lane::could_take(lease, key.len() + order.value().len());
+        if !shared.node.era().leases().map(|lease| &**lease).all(fits) {
+            (races, posts_left) = (true, 0);
+            continue;
+        }
         if !terms.recall.is_none_or(Recall::may_send) {
             return Err(Error::Unavailable);
         }
-        if let Some(outcome) = Box::pin(poster::post(shared, &key, order, terms.deadline, terms.recall)).await
-        {
+        if let Some(outcome) = Box::pin(poster::post(shared, &key, order.clone(), terms.deadline, terms.recall)).await {
             return outcome;
         }
         terms.recall.into_iter().for_each(Recall::note_in_vain);
         (races, posts_left) = (true, posts_left - 1);
     }
+}
+
+async fn race(shared: &Rc<Shared>, key: &Bytes, order: &Order, terms: Terms<'_>) -> Result<Outcome, Error> {
+    // A put without a condition may be absorbed, and then never runs.
+    let outcome = (terms.needs != Needs::Nothing).then(|| Rc::new(Cell::new(Outcome::Declined)));
+    let (order, named, last_run) = (order.clone(), key.clone(), outcome.clone());
+    let change = move |update: &mut Update| {
+        let outcome = order.run(update, &named);
+        last_run.iter().for_each(|last_run| last_run.set(outcome));
+    };
+    submit::submit(shared, [key.clone()], terms, None, Box::new(change)).await?;
+    Ok(outcome.map_or(Outcome::Stored, |it| it.get()))
 }

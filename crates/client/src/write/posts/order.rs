@@ -9,8 +9,9 @@ use crate::expiry::{Expiry, from_unix_ms, to_unix_ms, whole_ms};
 use crate::types::{Condition, Increment};
 use crate::update::{Needs, Update};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
+    Put { value: Bytes, expiry: Expiry, condition: Option<Condition> },
     Add { by: i64, least: i64, most: i64 },
     Delete(Condition),
     Expire(Expiry),
@@ -21,6 +22,10 @@ pub enum Outcome {
     /// Nothing has changed, and it takes more than an order: the key is a collection, or something was in the way.
     Declined,
     Added(Increment),
+    /// A put without a condition.
+    Stored,
+    /// The new version, if the condition of a put held.
+    StoredIf(Option<Version>),
     /// Whether the key was as the order wanted it.
     Held(bool),
 }
@@ -37,16 +42,28 @@ pub fn delete_if(update: &mut Update, key: &[u8], condition: Condition) -> bool 
 }
 
 impl Order {
-    pub fn needs(self) -> Needs {
+    pub fn needs(&self) -> Needs {
         match self {
+            Order::Put { condition: None, .. } => Needs::Nothing,
             Order::Add { .. } => Needs::Values,
-            Order::Delete(_) => Needs::Versions,
+            Order::Put { .. } | Order::Delete(_) => Needs::Versions,
             Order::Expire(_) => Needs::Entries,
         }
     }
 
-    pub fn run(self, update: &mut Update, key: &Bytes) -> Outcome {
-        match self {
+    pub fn value(&self) -> &[u8] {
+        if let Order::Put { value, .. } = self { value } else { &[] }
+    }
+
+    #[inline]
+    pub fn run(&self, update: &mut Update, key: &Bytes) -> Outcome {
+        match *self {
+            Order::Put { condition: Some(it), .. } if !it.holds(update.version(key)) => Outcome::StoredIf(None),
+            Order::Put { ref value, expiry, condition } => {
+                let expires_at_ms = update.deadline_ms(expiry);
+                update.put_until(key, value.clone(), expires_at_ms);
+                condition.map_or(Outcome::Stored, |_| Outcome::StoredIf(update.version(key)))
+            }
             Order::Add { by, least, most } => {
                 // A value of several parts is far too long for a number, and so is its first part.
                 let held = update.peek();
@@ -73,10 +90,10 @@ impl Order {
     }
 
     /// The order that does this one and then `next`, on one key. See [`Outcome::split`].
-    pub fn then(self, next: Order) -> Option<Order> {
+    pub fn then(&self, next: &Order) -> Option<Order> {
         match (self, next) {
             // It is within its bounds exactly if both are. The value between the two is the result less `by`.
-            (Order::Add { by: first, least: low, most: high }, Order::Add { by, least, most }) => {
+            (&Order::Add { by: first, least: low, most: high }, &Order::Add { by, least, most }) => {
                 let (low, high) = if by >= 0 {
                     (low.checked_add(by)?, high.saturating_add(by))
                 } else {
@@ -84,49 +101,70 @@ impl Order {
                 };
                 Some(Order::Add { by: first.checked_add(by)?, least: low.max(least), most: high.min(most) })
             }
-            (Order::Delete(Condition::Present), Order::Delete(Condition::Present)) => Some(self),
+            (Order::Delete(Condition::Present), Order::Delete(Condition::Present))
+            | (Order::Put { condition: None, .. }, Order::Put { condition: None, .. }) => Some(next.clone()),
             _ => None,
         }
     }
 
-    pub fn to_layout(self, key: Bytes) -> layout::Order {
-        let (kind, words) = match self {
-            Order::Add { by, least, most } => (0, [by, least, most].map(i64::cast_unsigned)),
-            Order::Delete(Condition::Absent) => (1, [0; 3]),
-            Order::Delete(Condition::Present) => (2, [0; 3]),
-            Order::Delete(Condition::At(version)) => (3, [version.0, 0, 0]),
-            Order::Expire(Expiry::Never) => (4, [0; 3]),
-            Order::Expire(Expiry::After(lifetime)) => (5, [whole_ms(lifetime), 0, 0]),
-            Order::Expire(Expiry::At(deadline)) => (6, [to_unix_ms(deadline), 0, 0]),
+    pub fn to_layout(&self, key: Bytes) -> layout::Order {
+        let (kind, words, value) = match *self {
+            Order::Add { by, least, most } => (0, [by, least, most].map(i64::cast_unsigned), Bytes::new()),
+            Order::Delete(condition) => (1, to_words(Some(condition), Expiry::Never), Bytes::new()),
+            Order::Expire(expiry) => (2, to_words(None, expiry), Bytes::new()),
+            Order::Put { ref value, expiry, condition } => (3, to_words(condition, expiry), value.clone()),
         };
-        layout::Order { key, kind, words }
+        layout::Order { key, value, kind, words }
     }
 
-    pub fn from_layout(&layout::Order { kind, words, .. }: &layout::Order) -> Option<Order> {
-        let [by, least, most] = words.map(u64::cast_signed);
+    pub fn from_layout(layout::Order { value, kind, words, .. }: &layout::Order) -> Option<Order> {
+        let ([by, least, most], (condition, expiry)) = (words.map(u64::cast_signed), from_words(*words));
         Some(match kind {
             0 => Order::Add { by, least, most },
-            1 => Order::Delete(Condition::Absent),
-            2 => Order::Delete(Condition::Present),
-            3 => Order::Delete(Condition::At(Version(words[0]))),
-            4 => Order::Expire(Expiry::Never),
-            5 => Order::Expire(Expiry::After(Duration::from_millis(words[0]))),
-            6 => Order::Expire(Expiry::At(from_unix_ms(words[0]))),
+            1 => Order::Delete(condition?),
+            2 => Order::Expire(expiry),
+            3 => Order::Put { value: value.clone(), expiry, condition },
             _ => return None,
         })
     }
 }
 
+/// Both kinds, the version, and the milliseconds.
+fn to_words(condition: Option<Condition>, expiry: Expiry) -> [u64; 3] {
+    let (condition, version) = match condition {
+        None => (0, 0),
+        Some(Condition::Absent) => (1, 0),
+        Some(Condition::Present) => (2, 0),
+        Some(Condition::At(version)) => (3, version.0),
+    };
+    let (expiry, ms) = match expiry {
+        Expiry::Never => (0, 0),
+        Expiry::After(lifetime) => (1, whole_ms(lifetime)),
+        Expiry::At(deadline) => (2, to_unix_ms(deadline)),
+    };
+    [expiry << 2 | condition, version, ms]
+}
+
+fn from_words([kinds, version, ms]: [u64; 3]) -> (Option<Condition>, Expiry) {
+    let conditions = [None, Some(Condition::Absent), Some(Condition::Present), Some(Condition::At(Version(version)))];
+    let expiry = match kinds >> 2 {
+        0 => Expiry::Never,
+        1 => Expiry::After(Duration::from_millis(ms)),
+        _ => Expiry::At(from_unix_ms(ms)),
+    };
+    (conditions[kinds as usize & 3], expiry)
+}
+
 impl Outcome {
     /// Whether the order has found work to do. One that has not is better off as a read.
     pub fn is_change(self) -> bool {
-        matches!(self, Outcome::Added(Increment::Done(_)) | Outcome::Held(true))
+        matches!(self, Outcome::Added(Increment::Done(_)) | Outcome::Held(true) | Outcome::Stored | Outcome::StoredIf(Some(_)))
     }
 
     /// Of the outcome of some orders and [then](Order::then) `last`: that of the former, and that of `last`.
-    pub fn split(self, last: Order) -> (Outcome, Outcome) {
+    pub fn split(self, last: &Order) -> (Outcome, Outcome) {
         match (self, last) {
-            (Outcome::Added(Increment::Done(sum)), Order::Add { by, .. }) => {
+            (Outcome::Added(Increment::Done(sum)), &Order::Add { by, .. }) => {
                 (Outcome::Added(Increment::Done(sum.wrapping_sub(by))), self)
             }
             // A sum that is out of bounds says nothing of its parts.
@@ -143,6 +181,9 @@ impl Outcome {
             Outcome::Added(Increment::OutOfBounds(value)) => (2, value),
             Outcome::Added(Increment::NotANumber) => (3, 0),
             Outcome::Held(has_held) => (4, has_held.into()),
+            Outcome::Stored => (5, 0),
+            Outcome::StoredIf(None) => (6, 0),
+            Outcome::StoredIf(Some(version)) => (7, version.0.cast_signed()),
         };
         layout::Outcome { code, value }
     }
@@ -153,6 +194,9 @@ impl Outcome {
             2 => Outcome::Added(Increment::OutOfBounds(value)),
             3 => Outcome::Added(Increment::NotANumber),
             4 => Outcome::Held(value != 0),
+            5 => Outcome::Stored,
+            6 => Outcome::StoredIf(None),
+            7 => Outcome::StoredIf(Some(Version(value.cast_unsigned()))),
             _ => Outcome::Declined,
         }
     }
@@ -162,8 +206,8 @@ impl Outcome {
 mod tests {
     use super::*;
 
-    fn apply(value: i64, order: Order) -> Option<i64> {
-        let Order::Add { by, least, most } = order else { unreachable!() };
+    fn apply(value: i64, order: &Order) -> Option<i64> {
+        let &Order::Add { by, least, most } = order else { unreachable!() };
         value.checked_add(by).filter(|sum| (least..=most).contains(sum))
     }
 
@@ -174,13 +218,13 @@ mod tests {
         for (by, least) in numbers.into_iter().flat_map(|by| numbers.map(|least| (by, least))) {
             orders.extend(numbers.map(|most| Order::Add { by, least, most }));
         }
-        for (&first, &next) in orders.iter().flat_map(|first| orders.iter().map(move |next| (first, next))) {
+        for (first, next) in orders.iter().flat_map(|first| orders.iter().map(move |next| (first, next))) {
             let Some(both) = first.then(next) else { continue };
             for value in numbers {
-                assert_eq!(apply(value, both), apply(value, first).and_then(|value| apply(value, next)));
+                assert_eq!(apply(value, &both), apply(value, first).and_then(|value| apply(value, next)));
             }
         }
         let add = |by| Order::Add { by, least: i64::MIN, most: i64::MAX };
-        assert!(matches!(add(1).then(add(1)), Some(Order::Add { by: 2, .. })));
+        assert!(matches!(add(1).then(&add(1)), Some(Order::Add { by: 2, .. })));
     }
 }

@@ -50,13 +50,18 @@ impl Group {
         &self.parts[0].key
     }
 
+    /// What its key and its value take.
+    pub fn bytes(&self) -> usize {
+        self.key().len() + self.order.value().len()
+    }
+
     /// Tells each part its share of `fate`. Returns how many were carried out.
     pub fn end(self, mut fate: Fate) -> u64 {
         let mut done = 0;
         for (place, part) in self.parts.into_iter().enumerate().rev() {
             let mut own = fate;
             if let Some(Ok(outcome)) = fate.filter(|_| place > 0) {
-                let (former, last) = outcome.split(part.order);
+                let (former, last) = outcome.split(&part.order);
                 (fate, own) = (Some(Ok(former)), Some(Ok(last)));
             }
             let own = own.filter(|&it| it != Ok(Outcome::Declined));
@@ -68,20 +73,25 @@ impl Group {
 }
 
 impl Outbox {
+    /// Whether a write would have to wait for the end of a letter.
+    pub fn is_busy(&self, bucket: Bucket) -> bool {
+        self.waiting.borrow().contains_key(&bucket)
+    }
+
     /// The oldest writes that wait for `bucket`, for a letter of at most `room_bytes`. The first comes even if it does not fit.
     pub fn take(&self, bucket: Bucket, room_bytes: usize) -> Vec<Group> {
         let (mut all, mut groups) = (self.waiting.borrow_mut(), Vec::<Group>::new());
         let Some(waiting) = all.get_mut(&bucket) else { return groups };
         for next in std::mem::take(waiting) {
-            let mut alike = groups.iter_mut().filter(|group| *group.key() == next.key);
-            if let Some((both, group)) = alike.find_map(|it| Some((it.order.then(next.order)?, it))) {
+            let (has_room, own_bytes) = (groups.len() < Letter::ORDERS_MAX, next.key.len() + next.order.value().len());
+            let fits = Letter::cell_bytes(groups.iter().map(Group::bytes).chain([own_bytes])) <= room_bytes;
+            let may_join = |group: &&mut Group| fits || next.order.value().len() <= group.order.value().len();
+            let mut alike = groups.iter_mut().filter(|group| *group.key() == next.key).filter(may_join);
+            if let Some((both, group)) = alike.find_map(|it| Some((it.order.then(&next.order)?, it))) {
                 group.order = both;
                 group.parts.push(next);
-            } else if groups.is_empty()
-                || (groups.len() < Letter::ORDERS_MAX
-                    && Letter::cell_bytes(groups.iter().map(Group::key).chain([&next.key])) <= room_bytes)
-            {
-                groups.push(Group { order: next.order, parts: vec![next] });
+            } else if groups.is_empty() || (has_room && fits) {
+                groups.push(Group { order: next.order.clone(), parts: vec![next] });
             } else {
                 waiting.push_back(next);
             }

@@ -11,7 +11,7 @@ use replica::{Lease, Step};
 use super::order::{Order, Outcome};
 use crate::shared::Shared;
 use crate::update::{Change, Update};
-use crate::write::call::{Batch, Call, Origin};
+use crate::write::call::{Call, Origin};
 use crate::write::once;
 
 pub struct Posted {
@@ -23,6 +23,9 @@ pub struct Posted {
     slot: u32,
     /// Where its reply goes, if it is from a board.
     reply_to: Option<(Rc<Lease>, u64)>,
+    pub is_put: bool,
+    /// Its call does not end for a lost race.
+    pub insists: Cell<bool>,
     /// It is declined if it is still due.
     withdraws: Cell<bool>,
     /// What the last run of its order has come to.
@@ -77,14 +80,17 @@ impl Posted {
             deadline_ms: letter.deadline_ms,
             slot,
             reply_to,
+            is_put: matches!(order, Order::Put { .. }),
+            insists: Cell::new(false),
             withdraws: Cell::new(false),
             outcome: Cell::new(Outcome::Declined),
             standing: Cell::new((Standing::Unknown, 0)),
         });
         let (noted, named, map) = (posted.clone(), key.clone(), shared.node.map());
+        let needs = order.needs();
         let mut change: Change = Box::new(move |update| noted.outcome.set(order.run(update, &named)));
         let (bucket, keys, _) = once::name(shared, &map, [key], origin, &mut change).ok()?;
-        let mut call = Call::new(keys, order.needs(), origin, change, deadline);
+        let mut call = Call::new(keys, needs, origin, change, deadline);
         (call.began, call.arrived, call.posted) = (shared.host().now(), shared.host().now(), Some(posted));
         call.level.set(map.partition(bucket.partition).growth.level());
         Some((call, bucket == letter.bucket))
@@ -92,6 +98,11 @@ impl Posted {
 
     pub fn standing(&self) -> Standing<Slip> {
         self.standing.get().0
+    }
+
+    /// Whether its last run has changed its key.
+    pub fn is_effective(&self) -> bool {
+        self.outcome.get().is_change()
     }
 
     /// From now on it takes no room but for a receipt, and touches no key.
@@ -171,6 +182,10 @@ impl Logbook {
         if posted.is_decided_in(step, base) {
             return false;
         }
+        // To run it now would take a guard.
+        if call.origin == Origin::Mail && call.needs.minds_deadlines() && update.has_new_deadline(call.keys[0].1) {
+            return false;
+        }
         let receipts_max = PostLog::receipts_max(step.geometry());
         let is_due = posted.judge(step, self.seq, self.posts.as_deref()) == Standing::Due;
         if let Some(posts) =
@@ -193,13 +208,10 @@ impl Logbook {
         true
     }
 
-    /// The next state's log. It lets servers post, if a write of `batch` would have liked to.
+    /// The next state's log. It lets servers post if one `is_wished` for.
     #[inline]
-    pub fn close(mut self, shared: &Shared, batch: &Batch) -> Option<Box<PostLog>> {
-        if batch
-            .iter()
-            .any(|call| call.origin == Origin::Postable && call.races.get() >= shared.combine_after_races)
-        {
+    pub fn close(mut self, shared: &Shared, is_wished: bool) -> Option<Box<PostLog>> {
+        if is_wished {
             let log = self.posts.take().map_or_else(|| Log::open(self.seq), |posts| posts.log);
             self.posts = Some(Box::new(PostLog { log, used_at_s: shared.context().unix_s() }));
         }

@@ -17,8 +17,10 @@ use futures::future::{join_all, select};
 use layout::{Bucket, Letter, Reply, SLOT_BYTES, Slot};
 use protocol::post::{Standing, WINDOW};
 use protocol::{Heard, ReplicaSet};
-use replica::{Retry, Route};
+use replica::{Retry, Route, Signal};
 
+use super::TO_BE_POSTED;
+use super::sign::{Glance, Served};
 use super::lane::{self, Envelope};
 use super::order::{Order, Outcome};
 use super::outbox::{Fate, Group, Waiting};
@@ -32,10 +34,10 @@ use crate::write;
 /// poster's look, or after so many round trips if that is later. The poster then looks again.
 const LOOK_LASTS: Duration = Duration::from_millis(250);
 const LOOK_LASTS_ROUND_TRIPS: u32 = 32;
-/// No reply comes sooner after its post.
-const REPLY_ROUND_TRIPS: u32 = 3;
+/// A post that has no reply by then claims its bucket, for whoever writes that may not see its board.
+const INSIST_ROUND_TRIPS: u32 = 20;
 /// A bucket that is being served gets a new state this often. Most of a large crowd wait longer, so that few race.
-const STILL_ROUND_TRIPS: u32 = 4;
+const STILL_ROUND_TRIPS: u32 = 6;
 
 /// Has `order` carried out by whoever writes its bucket next.
 pub async fn post(
@@ -94,9 +96,9 @@ async fn post_all(shared: Rc<Shared>, bucket: Bucket) {
         // The thread may have been paused.
         let is_in_time =
             !groups.is_empty() && parts().all(|it| shared.host().now() < shared.post_by(it.deadline));
-        let place = place.filter(|_| is_in_time && shared.hot.log(context, bucket).is_some());
+        let place = place.filter(|it| is_in_time && shared.host().now() < it.lasts_until);
         let mut fates = vec![None; groups.len()];
-        if let Some(posting) = place.and_then(|it| Posting::send(&shared, it, &groups, deadline_ms)) {
+        if let Some(posting) = place.and_then(|it| Posting::send(&shared, it, &groups, deadline_ms, deadline)) {
             fates = posting.fates(deadline).await;
         }
         let done: u64 = groups.into_iter().zip(fates).map(|(group, fate)| group.end(fate)).sum();
@@ -105,30 +107,32 @@ async fn post_all(shared: Rc<Shared>, bucket: Bucket) {
     outbox.waiting.borrow_mut().remove(&bucket);
 }
 
-/// Where a bucket's letters go, and which states are to serve them.
+/// Where a bucket's letters go, and what its sign says.
 struct Place {
     bucket: Bucket,
     route: Route,
-    floor: u64,
-    after: u64,
-    crowd: usize,
+    served: Served,
+    lasts_until: Time,
 }
 
 impl Place {
-    /// `None` unless the bucket is known to have a log, and could be written. For a post cannot simply be refused.
+    /// `None` unless the bucket's sign is up, and it could be written. For a post cannot simply be refused.
     async fn find(shared: &Shared, bucket: Bucket) -> Option<Place> {
         let (context, now) = (shared.context(), shared.host().now());
-        let log = shared.hot.log(context, bucket)?;
         shared.node.map().contains(bucket).then_some(())?;
         let step = Retry::new(&shared.node, bucket, now + context.patience() * 2).step();
-        let (floor, mut after) = (step.partition().floor.plus(0), log.seq);
-        if now - log.seen_at > context.round_trip.get() {
-            step.hear_quorum().await.ok()?;
-            after = after.max(step.judge(Heard::top)?.seq);
-        }
+        let (floor, route) = (step.partition().floor.plus(0), step.meeting_place()?.1.clone());
+        let served = match shared.hot.served(context, bucket).filter(|it| it.floor == floor) {
+            Some(served) => served,
+            None => {
+                let glance = Glance::ask(&route.lease, bucket);
+                step.hear_quorum().await.ok()?;
+                context.host.timeout(context.patience(), glance.ticket().clone()).await;
+                glance.served(context, bucket, floor, &step.holder(step.judge(Heard::top)?).ok()?.1)?
+            }
+        };
         let is_well = step.group().is_quorum(step.willing()) && !step.is_short_on(ReplicaSet::ALL);
-        let (_, route) = step.meeting_place().filter(|_| is_well && floor == log.floor)?;
-        Some(Place { bucket, route: route.clone(), floor, after, crowd: log.receipts })
+        is_well.then_some(Place { bucket, route, served, lasts_until: now + context.patience() * 4 })
     }
 }
 
@@ -140,111 +144,102 @@ struct Posting<'a> {
     envelope: Envelope,
     /// That of each order, once it is known.
     fates: Vec<Cell<Option<Fate>>>,
-    /// The highest seq that the bucket has been seen with.
-    seq: Cell<u64>,
+    sent_at: Time,
+    /// From then on its calls race until they have won.
+    insists_at: Time,
 }
 
 impl<'a> Posting<'a> {
-    fn send(shared: &'a Rc<Shared>, place: Place, groups: &[Group], deadline_ms: u64) -> Option<Posting<'a>> {
-        let Place { bucket, floor, after, .. } = place;
-        let bytes = Letter::cell_bytes(groups.iter().map(Group::key));
+    fn send(shared: &'a Rc<Shared>, place: Place, groups: &[Group], deadline_ms: u64, deadline: Time) -> Option<Posting<'a>> {
+        let Place { bucket, served: Served { floor, seq: after, .. }, .. } = place;
+        let bytes = Letter::cell_bytes(groups.iter().map(Group::bytes));
         let envelope = shared.outbox.lanes.reserve(shared.host(), &place.route.lease, bucket, bytes)?;
         let first = protocol::post::Post { pen: envelope.pen(), number: envelope.number, after };
         let orders = groups.iter().map(|group| group.order.to_layout(group.key().clone())).collect();
         let letter = Letter { bucket, floor, first, deadline_ms, orders };
         envelope.send(&letter);
-        Some(Posting {
-            shared,
-            place,
-            letter,
-            envelope,
-            fates: vec![Cell::new(None); groups.len()],
-            seq: after.into(),
-        })
+        let (fates, sent_at) = (vec![Cell::new(None); groups.len()], shared.host().now());
+        crate::tr!(shared, "post after {after}");
+        let patience = shared.context().round_trip.get() * crate::knob("INSIST", INSIST_ROUND_TRIPS);
+        let insists_at = sent_at + patience.min(deadline.saturating_sub(sent_at) / 4);
+        Some(Posting { shared, place, letter, envelope, fates, sent_at, insists_at })
     }
 
     async fn fates(self, deadline: Time) -> Vec<Fate> {
-        let (shared, (alarm, is_alarmed)) = (self.shared, oneshot::channel());
-        let has_inquired = Cell::new(false);
+        let (host, alarm) = (self.shared.host(), Signal::default());
         let inquiry = async {
-            _ = is_alarmed.await;
-            has_inquired.set(true);
-            join_all((0..self.fates.len()).map(|place| self.inquire(place, deadline))).await;
+            while self.fates.iter().any(|fate| fate.get().is_none()) {
+                host.timeout(self.insists_at.saturating_sub(host.now()), alarm.next()).await;
+                join_all((0..self.fates.len()).map(|place| self.inquire(place, deadline))).await;
+            }
         };
-        let time_left = deadline.saturating_sub(shared.host().now());
-        shared.host().timeout(time_left, select(pin!(self.watch(alarm, time_left)), pin!(inquiry))).await;
-        let fates = Vec::from_iter(self.fates.iter().map(|it| it.get().unwrap_or(Some(Err(Error::Unknown)))));
-        let has_changed = fates.iter().any(|it| matches!(it, Some(Ok(outcome)) if outcome.is_change()));
-        // Where few want the bucket, a race is quicker.
-        let has_company = self.seq.get() > self.place.after + 1 || shared.host().random() % 4 > 0;
-        shared.hot.note_post(self.place.bucket, has_changed && has_company && !has_inquired.get());
-        fates
+        host.timeout(deadline.saturating_sub(host.now()), select(pin!(self.watch(&alarm)), pin!(inquiry))).await;
+        crate::tr!(self.shared, "ended {:?} after {:?}", self.fates[0].get(), host.now() - self.sent_at);
+        self.fates.iter().map(|it| it.get().unwrap_or(Some(Err(Error::Unknown)))).collect()
     }
 
-    /// Ends once each order has its reply. If that is overdue, it drops `alarm`.
-    async fn watch(&self, alarm: oneshot::Sender<()>, time_left: Duration) {
-        let (context, Route { lease, address }) = (self.shared.context(), &self.place.route);
-        let (host, bucket) = (&context.host, self.place.bucket);
-        let (began, round_trip) = (host.now(), context.round_trip.get());
-        let place_in_line = 1 + host.random() as usize % (self.place.crowd + 1);
-        let patience = round_trip * (STILL_ROUND_TRIPS + 2 * place_in_line.ilog2());
-        let (mut alarm, mut head, mut moved_at) = (Some(alarm), None, began);
-        let mut pause = round_trip * REPLY_ROUND_TRIPS / 2;
+    /// Ends once each order has its reply. It raises `alarm` whenever nobody seems to be serving.
+    async fn watch(&self, alarm: &Signal) {
+        let Place { bucket, route: Route { lease, address }, served, .. } = &self.place;
+        let (context, host) = (self.shared.context(), self.shared.host());
+        let round_trip = context.round_trip.get();
+        let place_in_line = 1 + host.random() % (1 << served.sign.crowd);
+        let deference = round_trip * place_in_line.ilog2() * crate::knob("DEFER", 4) / 2;
+        let (mut head, mut moved_at, mut served_at) = (None, self.sent_at, self.sent_at);
         loop {
-            host.sleep(pause).await;
-            let slot = lease.link.read(*address, SLOT_BYTES, Flush::Yes);
+            let (slot, glance) = (lease.link.read(*address, SLOT_BYTES, Flush::Yes), Glance::ask(lease, *bucket));
             let replies = self.envelope.ask_for_replies(&self.letter);
             if host.timeout(context.patience(), replies.clone()).await.is_none() {
-                alarm = None;
+                alarm.raise();
             }
             let (Ok(slot), Ok(replies)) = (slot.await, replies.await) else {
-                drop(alarm);
+                alarm.raise();
                 return pending().await;
             };
             let (slot, now) = (Slot::from_bytes(&slot), host.now());
-            let seq = slot.summary(&self.shared.node.geometry, bucket).map_or(0, |it| it.rank().seq);
-            self.seq.update(|highest| highest.max(seq));
-            if self.take_replies(&replies, began) {
+            let summary = slot.summary(&self.shared.node.geometry, *bucket);
+            if let Some(served) = summary.and_then(|it| glance.served(context, *bucket, served.floor, &it)) {
+                self.shared.hot.note_served(context, *bucket, served);
+                served_at = now;
+            }
+            if self.take_replies(&replies) {
                 return;
             }
             if head.replace(slot.head).is_some_and(|last| last != slot.head) {
                 moved_at = now;
             }
+            let is_left = now - served_at > deference + round_trip * crate::knob("GRACE", 2) && now - moved_at > round_trip * crate::knob("GRACE", 2);
+            let is_still = now - moved_at > deference + round_trip * crate::knob("STILL", STILL_ROUND_TRIPS);
             // Replies come with the second or third state, unless their server has stopped.
-            let is_overdue = seq >= self.place.after + WINDOW - 2 || now - began > time_left / 4;
-            alarm.take_if(|_| now - moved_at > patience || is_overdue);
-            pause = if alarm.is_some() {
-                Duration::ZERO
-            } else {
-                ((now - began) / 8).min(context.suspect_after())
-            };
+            let is_overdue = summary.is_some_and(|it| it.rank().seq >= served.seq + WINDOW - 2);
+            if is_left || is_still || is_overdue {
+                crate::tr!(self.shared, "alarm {is_left} {is_still} {is_overdue}");
+                alarm.raise();
+            }
+            if now >= self.insists_at {
+                host.sleep(((now - self.sent_at) / 8).min(context.suspect_after())).await;
+            }
         }
     }
 
     /// Returns whether each order has its fate.
-    fn take_replies(&self, cell: &[u8], sent_at: Time) -> bool {
+    fn take_replies(&self, cell: &[u8]) -> bool {
         for (place, fate) in self.fates.iter().enumerate() {
-            if let Some(reply) = Reply::decode(self.letter.post(place), &cell[Letter::reply_offset(place)..])
-            {
+            if let Some(reply) = Reply::decode(self.letter.post(place), &cell[Letter::reply_offset(place)..]) {
                 fate.set(Some(Some(Ok(Outcome::from_layout(reply.outcome)))));
-                self.shared.hot.note_reply(
-                    self.shared.context(),
-                    self.place.bucket,
-                    sent_at,
-                    reply.seq.max(self.seq.get()),
-                );
             }
         }
         self.fates.iter().all(|fate| fate.get().is_some())
     }
 
-    /// Runs one of the letter's posts as a call, until its fate is known.
+    /// Runs one of the letter's posts as a call, until its fate is known or it has lost to a server that may serve it.
     async fn inquire(&self, place: usize, deadline: Time) {
         let (shared, fate, mut withdraws) = (self.shared, &self.fates[place], false);
         while fate.get().is_none() {
             let slot = self.place.route.lease.pass.slot;
             let call = Posted::own(shared, &self.letter, place, slot, withdraws, deadline);
             let posted = call.posted.clone().expect("it is a post");
+            posted.insists.set(shared.host().now() >= self.insists_at);
             shared.enforce_deadline(call.clone());
             write::enqueue(shared, self.place.bucket, call.clone());
             let _ends = EndsCall(&call);
@@ -252,7 +247,11 @@ impl<'a> Posting<'a> {
                 Ok(Standing::Served(slip)) => fate.set(Some(Some(Ok(Outcome::from_layout(slip.outcome))))),
                 Ok(Standing::Void) => fate.set(Some(None)),
                 // A reply may yet tell.
-                Ok(Standing::Unknown) => return shared.host().sleep(shared.context().patience()).await,
+                Ok(Standing::Unknown) => {
+                    shared.host().sleep(shared.context().patience() * 2).await;
+                    fate.set(fate.get().or(Some(Some(Err(Error::Unknown)))));
+                }
+                Err(TO_BE_POSTED) => return,
                 Ok(Standing::Early | Standing::Due) => {}
                 Err(_) => {
                     withdraws = true;

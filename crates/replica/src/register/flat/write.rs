@@ -1,7 +1,8 @@
 //! A write on a bucket that is [at rest](protocol::Heard::at_rest). It sends the verbs that a step would, in the same order.
 
 use fabric::{Flush, Link, Ticket};
-use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier};
+use layout::{Entry, Head, Header, Parsed, PostLog, Slot, State, Summary, Tier};
+use protocol::post::Log;
 use protocol::{Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
@@ -33,6 +34,8 @@ pub struct FlatWrite<'f, 'a> {
     headers: [Option<Header>; 3],
     /// The values that have been fetched, and later those that are to be written.
     pub blobs: Blobs,
+    /// The next state is to have an empty log of posts.
+    pub opens_log: bool,
 }
 
 /// How the race for a rank has ended.
@@ -66,12 +69,17 @@ impl<'a> Flat<'a> {
         let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[second as usize]);
         let (asked, headers, blobs) = Default::default();
-        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs })
+        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs, opens_log: false })
     }
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
     pub fn ask_claims(&self) -> Claims {
-        Claims::ask(self.lease(self.group.primary(Default::default())).clone(), self.bucket)
+        Claims::ask(self.lease(self.meeting_place()).clone(), self.bucket)
+    }
+
+    /// See [`Step::meeting_place`](crate::Step::meeting_place).
+    pub fn meeting_place(&self) -> Replica {
+        self.group.primary(Default::default())
     }
 
     /// What a step can go on from.
@@ -123,6 +131,7 @@ impl<'a> FlatWrite<'_, 'a> {
         if self.asked[index].is_none()
             && let Some(extent) = self.flat.extent(replica)
         {
+            let bytes_max = if self.summary.read_record { usize::MAX } else { bytes_max };
             let length = bytes_max.min(extent.bytes as usize);
             self.asked[index] =
                 Some(self.flat.lease(replica).reader().read(extent.address, length, Flush::No));
@@ -222,9 +231,13 @@ impl<'a> FlatWrite<'_, 'a> {
     pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
         let are_prompt = self.flat.sites.iter().all(|site| site.lease.is_prompt());
-        let Some(rank) = self.next.filter(|_| are_prompt) else { return Raced::Unsent };
+        // Only a step carries a log of posts on.
+        let Some(rank) = self.next.filter(|_| are_prompt && !self.summary.read_record) else { return Raced::Unsent };
         let author = context.host.random().max(1);
         let mut state = State { rank, author, blind, entries, ..State::default() };
+        if self.opens_log {
+            state.posts = Some(Box::new(PostLog { log: Log::open(self.summary.rank().seq), used_at_s: context.unix_s() }));
+        }
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
         let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
         let Some(mut swap) = self.swap(primary, &state) else { return Raced::Unsent };

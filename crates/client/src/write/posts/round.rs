@@ -1,0 +1,101 @@
+//! A server that has made a state with a log goes on for as long as there are posts, at one state in three round trips.
+
+use std::rc::Rc;
+
+use layout::{Bucket, Sign, State};
+use replica::{ClaimWord, Step};
+
+use super::mail::Board;
+use super::sign::{AGE_S_MAX, Raised};
+use crate::shared::Shared;
+use crate::update::{Keys, Needs};
+use crate::write::call::{Batch, Call, Origin};
+
+/// Those who have seen its sign post within about this many round trips.
+const SPARE_LOOKS: u32 = 3;
+/// With more posted puts in a state, more of the next should wait to be absorbed.
+const PUTS_ENOUGH: usize = 8;
+
+/// It passes from batch to batch.
+pub struct Round {
+    shared: Rc<Shared>,
+    bucket: Bucket,
+    /// The next batch takes it.
+    pub board: Option<Board>,
+    /// How often it reads the board again, if that shows nothing.
+    spare_looks: u32,
+    sign: Sign,
+    raised: Option<Raised>,
+    keys: Keys,
+    /// How many states in a row have changed no key.
+    idle_states: u32,
+    /// The bucket's claim, as it was last read.
+    claim: Option<ClaimWord>,
+    /// That is being renewed. One who can post withdraws its claim when it sees the sign, and a stale one stays the same.
+    is_claimed: bool,
+    /// The next batch looks, so that a rival who cannot post gets a chance.
+    pub stands_back: bool,
+}
+
+impl Round {
+    /// Goes on from the `last` round, or begins one, for a `batch` whose `state` has won its race.
+    pub fn after(last: Option<Round>, shared: &Rc<Shared>, step: &Step, batch: &Batch, state: &State) -> Option<Round> {
+        let posts = state.posts.as_ref().filter(|it| step.context().age_s(it.used_at_s) <= AGE_S_MAX)?;
+        let mut round = last.unwrap_or_else(|| {
+            let (shared, keys, bucket) = (shared.clone(), batch[0].keys.clone(), step.bucket);
+            shared.hot.count_round(bucket, 1);
+            Round { shared, bucket, board: None, spare_looks: 0, sign: Sign::default(), raised: None, keys, idle_states: 0, claim: None, is_claimed: false, stands_back: false }
+        });
+        let posted = || batch.iter().filter(|call| call.posted.is_some());
+        let Sign { odds, .. } = round.sign;
+        let odds = match posted().filter(|call| call.needs == Needs::Nothing).count() {
+            0 => 0,
+            1..=3 => odds.saturating_sub(1),
+            puts => (odds + u8::from(puts > crate::knob("ENOUGH", PUTS_ENOUGH as u32) as usize)).min(Sign::ODDS_MAX),
+        };
+        let crowd = (posted().count() + 1).ilog2() as u8;
+        (round.sign, round.spare_looks) = (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, crate::knob("SPARE", SPARE_LOOKS));
+        round.idle_states = if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
+        let takes_turns = || batch.iter().any(|call| call.origin != Origin::Postable && call.posted.is_none());
+        round.stands_back = round.is_claimed || (shared.hot.has_rivals(step.context(), step.bucket) && takes_turns());
+        // A log that this very state has opened is not committed yet.
+        round.begin(step, Some(state), posts.log.since + 1 < state.rank.seq)
+    }
+
+    pub fn note_claim(&mut self, claim: Option<ClaimWord>) {
+        let last = std::mem::replace(&mut self.claim, claim);
+        self.is_claimed = last.zip(claim).is_some_and(|(last, claim)| last != claim);
+    }
+
+    /// For a batch that has written nothing.
+    pub fn again(mut self, step: &Step) -> Option<Round> {
+        self.spare_looks = self.spare_looks.checked_sub(1)?;
+        let invites = self.spare_looks >= crate::knob("LASTS", 1);
+        self.begin(step, None, invites)
+    }
+
+    /// Asks for the board, and queues a call so that there is a next batch.
+    fn begin(mut self, step: &Step, state: Option<&State>, invites: bool) -> Option<Round> {
+        let shared = self.shared.clone();
+        let (_, route) = step.meeting_place().filter(|_| !shared.outbox.closing.get())?;
+        let sign = Sign { second: step.context().unix_s() as u8, ..self.sign };
+        let word = sign.to_word(self.bucket, step.partition().floor.plus(0));
+        let last = self.raised.take();
+        // Writes that change nothing, as on a counter that has run out, are quicker as reads.
+        self.raised = (invites && self.idle_states < crate::knob("IDLE", 3)).then(|| Raised::renew(last, &route.lease, self.bucket, word));
+        self.board = Some(Board::ask(step, state)?);
+        (shared.run_again)(self.bucket, self.call());
+        Some(self)
+    }
+
+    pub fn call(&self) -> Rc<Call> {
+        let deadline = self.shared.host().now() + self.shared.timeout;
+        Rc::new(Call::new(self.keys.clone(), Needs::Entries, Origin::Round, Box::new(|_| ()), deadline))
+    }
+}
+
+impl Drop for Round {
+    fn drop(&mut self) {
+        self.shared.hot.count_round(self.bucket, -1);
+    }
+}
