@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use foldhash::fast::FixedState;
-use layout::Bucket;
+use layout::{Bucket, Sign};
 use replica::Context;
 
 use crate::write::posts::sign::Served;
@@ -82,6 +82,13 @@ impl HotBuckets {
     pub fn served(&self, context: &Context, bucket: Bucket) -> Option<Served> {
         let seen = self.with(bucket, |hot| hot.served.filter(|_| hot.rounds == 0)).flatten();
         seen.filter(|&(_, until)| until > context.host.now()).map(|(served, _)| served)
+    }
+
+    /// What a new round can go on from.
+    pub fn last_sign(&self, context: &Context, bucket: Bucket) -> Sign {
+        let seen = self.with(bucket, |hot| hot.served).flatten();
+        let is_recent = |&(_, at): &(Served, Time)| at + context.round_trip.get() * RIVALS_ROUND_TRIPS > context.host.now();
+        seen.filter(is_recent).map(|(served, _)| served.sign).unwrap_or_default()
     }
 
     pub fn count_round(&self, bucket: Bucket, change: i32) {

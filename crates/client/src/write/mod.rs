@@ -412,6 +412,7 @@ async fn attempt(
         latest.ask_for_commit(step);
     }
     let cuts = Cuts::of(step);
+    rivals.glance_again(shared, step);
     let (base, acknowledged) = base(shared, step, batch, &latest, &cuts, mail).await?;
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));
@@ -476,6 +477,7 @@ async fn attempt(
         Box::pin(guards.wait.give_way(step, &base, deadline)).await?;
     }
 
+    rivals.spare_round(shared, step, batch)?;
     let plan = latest.into_plan()?;
     if needs_guard {
         rivals.may_write()?;

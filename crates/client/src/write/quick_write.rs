@@ -23,7 +23,7 @@ use crate::write::base::Wants;
 use crate::write::call::{Origin, Terms};
 use crate::write::chain::Handover;
 use crate::write::posts::TO_BE_POSTED;
-use crate::write::posts::sign::{Glance, Served};
+use crate::write::posts::sign::{Awaited, Glance, Served};
 use crate::write::queue::Turn;
 use crate::write::rivals::LISTEN_ONE_IN;
 use crate::write::{self, Left, Stage, is_old};
@@ -73,13 +73,21 @@ enum Attempt {
     Answered(Result<(), Error>),
     Committed,
     /// The call would change something, but may not race yet.
-    WouldWrite,
+    WouldWrite { is_put: bool },
     /// The heads that were known have been replaced.
     Outdated,
     Lost,
     /// Nothing has been sent, and only a step can go on.
     Unusual,
     Unfinished(Box<Sequel>),
+}
+
+/// What a call that may be posted has been waiting for.
+#[derive(Default)]
+struct Wait {
+    put: Option<Awaited>,
+    /// The condition of a put held in this state, while the next was under way.
+    held_at: Option<Rank>,
 }
 
 /// What a change has made of its base.
@@ -147,11 +155,10 @@ impl<'a> QuickWrite<'a> {
         let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
         let (mut idle_looks, mut has_run_at) = (0, None);
         let may_post = self.terms.origin == Origin::Postable && self.began < shared.post_by(self.terms.deadline);
-        let (mut has_log, mut awaits_until) = (may_post && shared.hot.has_log(shared.context(), bucket), None);
+        let (mut has_log, mut wait) = (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
         known.take_if(|_| has_log);
         for _ in 0..LOOKS_MAX {
             let glance = known.is_none().then(|| Glance::ask(flat.lease(flat.meeting_place()), bucket));
-            let (mut is_served, mut answer) = (false, None);
             // For a time to live, any check of the clock will do that is sent after its call began.
             let check = shared.counts_lifetimes.asks().then(|| flat.ask_clock(Replica::A));
             let (claims, heads) = (listens.then(|| flat.ask_claims()), flat.heads());
@@ -169,21 +176,12 @@ impl<'a> QuickWrite<'a> {
                 }
                 let floor = era.map.partition(bucket.partition).floor.plus(0);
                 write.opens_log = glance.as_ref().is_some_and(|it| it.shows_wish(shared.context(), bucket, floor));
-                if may_post && write.summary().read_record {
-                    has_log = true;
-                    if let Some(served) = glance.and_then(|it| it.served(shared.context(), bucket, floor, write.summary())) {
-                        shared.hot.note_served(shared.context(), bucket, served);
-                        is_served = true;
-                        if !self.awaits_other_put(served, &mut awaits_until) && !self.is_answered(&era, &mut write).await.is_some_and(|outcome| { answer = Some(outcome); true }) {
-                            answer = Some(Err(TO_BE_POSTED));
-                        }
-                    }
-                }
-                if let Some(outcome) = answer {
+                has_log |= may_post && write.summary().read_record;
+                let served = glance.and_then(|it| it.served(shared.context(), bucket, floor, write.summary()));
+                if let Some(served) = served.filter(|_| may_post) {
+                    let Some(outcome) = Box::pin(self.beside_posts(&era, &mut write, served, &mut wait)).await else { continue };
                     write::pass(shared, &mut turn.1, || None);
                     return Ok(outcome);
-                } else if is_served {
-                    continue;
                 }
                 if !start.has_rivals && races == 0 && shared.queues.has_waiting(bucket) {
                     // One state will do for them all.
@@ -206,7 +204,7 @@ impl<'a> QuickWrite<'a> {
                             return Ok(self.end(&era, write, &mut turn, outcome));
                         }
                         Attempt::Committed => return Ok(self.end(&era, write, &mut turn, Ok(()))),
-                        Attempt::WouldWrite => {}
+                        Attempt::WouldWrite { .. } => {}
                         Attempt::Lost => {
                             (races, listens) = (races + 1, true);
                             if races == RACES_MAX || !may_watch(shared, self.terms) {
@@ -239,23 +237,25 @@ impl<'a> QuickWrite<'a> {
         Err(Box::new(Left { turn: turn.take(), races, ceiling, stage }))
     }
 
-    /// Whether a put counts on being absorbed by one that is posted. It does so `until` some state, and for a limited time.
-    fn awaits_other_put(&self, served: Served, until: &mut Option<(u64, Time)>) -> bool {
-        let (context, is_busy) = (self.shared.context(), self.shared.outbox.is_busy(self.bucket));
-        if self.terms.needs != Needs::Nothing {
-            return false;
-        }
-        let &mut (seq, time) = until.get_or_insert_with(|| {
-            let waits = is_busy || !context.host.random().is_multiple_of(1 << served.sign.odds);
-            (served.seq + crate::knob("AWAIT", 3) as u64, context.host.now() + context.round_trip.get() * 8 * u32::from(waits))
-        });
-        served.seq < seq && context.host.now() < time
-    }
-
-    /// The outcome of a call that turns out to change nothing, such as a put whose condition is false.
-    async fn is_answered(&mut self, era: &Era, write: &mut FlatWrite<'_, '_>) -> Option<Result<(), Error>> {
-        (self.terms.needs == Needs::Versions && crate::knob("EVAL", 1) == 1).then_some(())?;
-        if let Attempt::Answered(outcome) = self.attempt(era, write, None, false).await { Some(outcome) } else { None }
+    /// For a call that has found the bucket's sign up. `None` if it looks again, for the posts of others may yet absorb it or
+    /// make its condition false.
+    async fn beside_posts(&mut self, era: &Era, write: &mut FlatWrite<'_, '_>, served: Served, wait: &mut Wait) -> Option<Result<(), Error>> {
+        let (context, rank) = (self.shared.context(), write.summary().rank());
+        self.shared.hot.note_served(context, self.bucket, served);
+        let waits = match self.terms.needs {
+            Needs::Nothing => {
+                let is_busy = self.shared.outbox.is_busy(self.bucket);
+                !wait.put.get_or_insert_with(|| served.put_waits(context, is_busy)).is_over(context, served)
+            }
+            Needs::Versions if wait.held_at == Some(rank) => !write.is_at_rest(),
+            Needs::Versions => match self.attempt(era, write, None, false).await {
+                Attempt::Answered(outcome) => return Some(outcome),
+                Attempt::WouldWrite { is_put } => is_put && !write.is_at_rest() && wait.held_at.replace(rank).is_none(),
+                _ => false,
+            },
+            _ => false,
+        };
+        (!waits).then_some(Err(TO_BE_POSTED))
     }
 
     /// Whether a rival has claimed the bucket. If so, the next writes look out for it too.
@@ -311,7 +311,7 @@ impl<'a> QuickWrite<'a> {
         if made.next == Next::Answer {
             return Attempt::Answered(made.outcome);
         } else if !may_race {
-            return Attempt::WouldWrite;
+            return Attempt::WouldWrite { is_put: made.entries.iter().any(|it| it.fingerprint == self.keys[0].1) };
         }
         let recall = self.terms.recall;
         recall::look(recall.into_iter()).await;

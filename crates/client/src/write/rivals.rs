@@ -15,7 +15,9 @@ use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::absorb;
-use crate::write::posts::sign::Glance;
+use crate::write::posts::sign::{Awaited, Glance};
+#[cfg(doc)]
+use crate::write::posts::sign::Served;
 use crate::write::call::{Batch, Call, Origin};
 use crate::write::posts::TO_BE_POSTED;
 
@@ -46,6 +48,10 @@ pub struct Rivals {
     own: Option<Claim>,
     /// Some server would like to post its write.
     pub is_log_wished: bool,
+    /// See [`Served::put_waits`].
+    awaited: Option<Awaited>,
+    /// The sign once more, just before a race.
+    last_glance: Option<Glance>,
 }
 
 impl Rivals {
@@ -125,11 +131,10 @@ impl Rivals {
             || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
         let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        let place = step.meeting_place();
-        let glance = place.map(|(_, route)| Glance::ask(&route.lease, step.bucket));
+        let glance = Glance::of(step);
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
-        glance.into_iter().for_each(|glance| self.is_log_wished = heed_sign(shared, step, batch, &glance));
+        glance.into_iter().try_for_each(|glance| self.heed_sign(shared, step, batch, &glance))?;
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
         let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
@@ -141,6 +146,47 @@ impl Rivals {
         let must_swap = |call: &Rc<Call>| call.needs == Needs::Nothing || call.has_changed();
         let is_worth_running = self.races.is_multiple_of(4) || !batch.iter().all(must_swap);
         if self.senior.is_some() && !is_worth_running { Err(Fault::Raced) } else { Ok(()) }
+    }
+
+    /// If the bucket's sign is up, it sends back the writes that are to be posted. An error means that the rest wait to be
+    /// absorbed. If it is not, it wishes for a log for those that keep losing.
+    fn heed_sign(&mut self, shared: &Shared, step: &Step, batch: &mut Batch, glance: &Glance) -> Result<(), Fault> {
+        let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
+        let goes = |call: &Call| call.origin == Origin::Postable && is_served(shared, call);
+        let Some(served) = glance.served_in(step) else {
+            // A put needs no win once it is absorbed.
+            let races_min = |call: &Call| shared.combine_after_races + if call.needs == Needs::Nothing { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0);
+            let wishes = batch.iter().any(|call| call.races.get() >= races_min(call) && goes(call));
+            let place = wishes.then(|| step.meeting_place()).flatten();
+            place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
+            self.is_log_wished = wishes || glance.shows_wish(context, bucket, floor);
+            return Ok(());
+        };
+        if shared.hot.serves(bucket) {
+            return Ok(());
+        }
+        shared.hot.note_served(context, bucket, served);
+        let puts_wait = !self.awaited.get_or_insert_with(|| served.put_waits(context, false)).is_over(context, served);
+        let going = batch.iter().filter(|call| goes(call) && !(puts_wait && call.needs == Needs::Nothing));
+        going.for_each(|call| call.fail(TO_BE_POSTED));
+        batch.retain(|call| call.is_open());
+        if !batch.is_empty() && batch.iter().all(|call| goes(call)) {
+            self.own = None;
+            return Err(Fault::Raced);
+        }
+        Ok(())
+    }
+
+    /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
+    pub fn glance_again(&mut self, shared: &Shared, step: &Step) {
+        let has_log = shared.hot.has_log(step.context(), step.bucket) || self.races > 0;
+        self.last_glance = (has_log && !shared.hot.serves(step.bucket)).then(|| Glance::of(step)).flatten();
+    }
+
+    /// An error if to win would only rob such a server of its round.
+    pub fn spare_round(&mut self, shared: &Shared, step: &Step, batch: &Batch) -> Result<(), Fault> {
+        let is_up = self.last_glance.take().is_some_and(|glance| glance.served_in(step).is_some());
+        if is_up && batch.iter().all(|call| is_served(shared, call)) { Err(Fault::Raced) } else { Ok(()) }
     }
 
     /// Leaves a mark in `state` for other servers' puts. An error means that another server goes first.
@@ -176,7 +222,6 @@ impl Rivals {
         // Nor does the time that a post has lain on its board show a line.
         let raced = self.losing_since.map_or(Duration::ZERO, |since| waited.min(now - since));
         let has_rivals = senior.is_none() && raced > round_trip * CLAIM_ROUND_TRIPS * 2;
-        let can_post = |call: &Rc<Call>| call.origin == Origin::Postable || call.posted.is_some();
         let all_post = batch.iter().all(can_post);
         let next = if has_rivals && !all_post { raced * 3 / 4 } else { Duration::ZERO };
         let has_lost_enough = self.races + u32::from(has_posts(batch)) >= CLAIM_AFTER_RACES;
@@ -189,26 +234,14 @@ fn has_posts(batch: &Batch) -> bool {
     batch.iter().any(|call| call.posted.is_some())
 }
 
-/// If the bucket's sign is up, it sends back the writes that can be posted and have the time for it. If not, it wishes for a log
-/// for those that keep losing. Returns whether any server has.
-fn heed_sign(shared: &Shared, step: &Step, batch: &mut Batch, glance: &Glance) -> bool {
-    let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
-    let top = step.judge(Heard::top).and_then(|top| step.holder(top).ok());
-    let can_post = |call: &&Rc<Call>| call.origin == Origin::Postable && context.host.now() < shared.post_by(call.deadline);
-    if let Some(served) = top.and_then(|(_, summary)| glance.served(context, bucket, floor, &summary)) {
-        if !shared.hot.serves(bucket) {
-            shared.hot.note_served(context, bucket, served);
-            batch.iter().filter(can_post).for_each(|call| call.fail(TO_BE_POSTED));
-            batch.retain(|call| call.is_open());
-        }
-        return false;
+fn can_post(call: &Rc<Call>) -> bool {
+    call.origin == Origin::Postable || call.posted.is_some()
+}
+
+/// Whether the server whose sign is up would carry the call out.
+fn is_served(shared: &Shared, call: &Call) -> bool {
+    match &call.posted {
+        Some(posted) => !posted.insists.get(),
+        None => call.origin == Origin::Postable && shared.host().now() < shared.post_by(call.deadline),
     }
-    // A put needs no win once it is absorbed, or its condition is false.
-    let keeps_losing = |call: &&Rc<Call>| {
-        let is_put = call.needs == Needs::Nothing;
-        call.races.get() >= shared.combine_after_races + if is_put { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0)
-    };
-    let place = batch.iter().filter(keeps_losing).find(can_post).and_then(|_| step.meeting_place());
-    place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
-    place.is_some() || glance.shows_wish(context, bucket, floor)
 }

@@ -16,7 +16,7 @@ use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use layout::{Bucket, Letter, Reply, SLOT_BYTES, Slot};
 use protocol::post::{Standing, WINDOW};
-use protocol::{Heard, ReplicaSet};
+use protocol::ReplicaSet;
 use replica::{Retry, Route, Signal};
 
 use super::TO_BE_POSTED;
@@ -34,8 +34,10 @@ use crate::write;
 /// poster's look, or after so many round trips if that is later. The poster then looks again.
 const LOOK_LASTS: Duration = Duration::from_millis(250);
 const LOOK_LASTS_ROUND_TRIPS: u32 = 32;
-/// A post that has no reply by then claims its bucket, for whoever writes that may not see its board.
+/// A post that has seen no sign for so long claims its bucket, for whoever writes that may not see its board.
 const INSIST_ROUND_TRIPS: u32 = 20;
+/// Once the sign is down, whoever has won meanwhile puts it up again within so many.
+const LEFT_ROUND_TRIPS: u32 = 2;
 /// A bucket that is being served gets a new state this often. Most of a large crowd wait longer, so that few race.
 const STILL_ROUND_TRIPS: u32 = 6;
 
@@ -128,7 +130,7 @@ impl Place {
                 let glance = Glance::ask(&route.lease, bucket);
                 step.hear_quorum().await.ok()?;
                 context.host.timeout(context.patience(), glance.ticket().clone()).await;
-                glance.served(context, bucket, floor, &step.holder(step.judge(Heard::top)?).ok()?.1)?
+                glance.served_in(&step)?
             }
         };
         let is_well = step.group().is_quorum(step.willing()) && !step.is_short_on(ReplicaSet::ALL);
@@ -146,7 +148,9 @@ struct Posting<'a> {
     fates: Vec<Cell<Option<Fate>>>,
     sent_at: Time,
     /// From then on its calls race until they have won.
-    insists_at: Time,
+    insists_at: Cell<Time>,
+    /// A sign that is up puts that off, but not beyond this.
+    insists_by: Time,
 }
 
 impl<'a> Posting<'a> {
@@ -160,16 +164,29 @@ impl<'a> Posting<'a> {
         envelope.send(&letter);
         let (fates, sent_at) = (vec![Cell::new(None); groups.len()], shared.host().now());
         crate::tr!(shared, "post after {after}");
-        let patience = shared.context().round_trip.get() * crate::knob("INSIST", INSIST_ROUND_TRIPS);
-        let insists_at = sent_at + patience.min(deadline.saturating_sub(sent_at) / 4);
-        Some(Posting { shared, place, letter, envelope, fates, sent_at, insists_at })
+        let insists_by = sent_at + deadline.saturating_sub(sent_at) / 3;
+        let posting = Posting { shared, place, letter, envelope, fates, sent_at, insists_at: insists_by.into(), insists_by };
+        posting.put_off_insisting();
+        Some(posting)
+    }
+
+    fn put_off_insisting(&self) {
+        let patience = self.shared.context().round_trip.get() * INSIST_ROUND_TRIPS;
+        self.insists_at.set(self.insists_by.min(self.shared.host().now() + patience));
+    }
+
+    fn insists(&self) -> bool {
+        self.shared.host().now() >= self.insists_at.get()
     }
 
     async fn fates(self, deadline: Time) -> Vec<Fate> {
         let (host, alarm) = (self.shared.host(), Signal::default());
         let inquiry = async {
             while self.fates.iter().any(|fate| fate.get().is_none()) {
-                host.timeout(self.insists_at.saturating_sub(host.now()), alarm.next()).await;
+                let patience = self.insists_at.get().saturating_sub(host.now());
+                if host.timeout(patience, alarm.next()).await.is_none() && !self.insists() {
+                    continue;
+                }
                 join_all((0..self.fates.len()).map(|place| self.inquire(place, deadline))).await;
             }
         };
@@ -184,7 +201,7 @@ impl<'a> Posting<'a> {
         let (context, host) = (self.shared.context(), self.shared.host());
         let round_trip = context.round_trip.get();
         let place_in_line = 1 + host.random() % (1 << served.sign.crowd);
-        let deference = round_trip * place_in_line.ilog2() * crate::knob("DEFER", 4) / 2;
+        let deference = round_trip * place_in_line.ilog2() * 2;
         let (mut head, mut moved_at, mut served_at) = (None, self.sent_at, self.sent_at);
         loop {
             let (slot, glance) = (lease.link.read(*address, SLOT_BYTES, Flush::Yes), Glance::ask(lease, *bucket));
@@ -201,6 +218,7 @@ impl<'a> Posting<'a> {
             if let Some(served) = summary.and_then(|it| glance.served(context, *bucket, served.floor, &it)) {
                 self.shared.hot.note_served(context, *bucket, served);
                 served_at = now;
+                self.put_off_insisting();
             }
             if self.take_replies(&replies) {
                 return;
@@ -208,15 +226,15 @@ impl<'a> Posting<'a> {
             if head.replace(slot.head).is_some_and(|last| last != slot.head) {
                 moved_at = now;
             }
-            let is_left = now - served_at > deference + round_trip * crate::knob("GRACE", 2) && now - moved_at > round_trip * crate::knob("GRACE", 2);
-            let is_still = now - moved_at > deference + round_trip * crate::knob("STILL", STILL_ROUND_TRIPS);
-            // Replies come with the second or third state, unless their server has stopped.
-            let is_overdue = summary.is_some_and(|it| it.rank().seq >= served.seq + WINDOW - 2);
+            let is_left = now - served_at > deference + round_trip * LEFT_ROUND_TRIPS && now - moved_at > round_trip * LEFT_ROUND_TRIPS;
+            let is_still = now - moved_at > deference + round_trip * STILL_ROUND_TRIPS;
+            // Its server may have stopped between the commit and the replies.
+            let is_overdue = summary.is_some_and(|it| it.rank().seq >= served.seq + WINDOW);
             if is_left || is_still || is_overdue {
                 crate::tr!(self.shared, "alarm {is_left} {is_still} {is_overdue}");
                 alarm.raise();
             }
-            if now >= self.insists_at {
+            if self.insists() {
                 host.sleep(((now - self.sent_at) / 8).min(context.suspect_after())).await;
             }
         }
@@ -239,7 +257,7 @@ impl<'a> Posting<'a> {
             let slot = self.place.route.lease.pass.slot;
             let call = Posted::own(shared, &self.letter, place, slot, withdraws, deadline);
             let posted = call.posted.clone().expect("it is a post");
-            posted.insists.set(shared.host().now() >= self.insists_at);
+            posted.insists.set(self.insists());
             shared.enforce_deadline(call.clone());
             write::enqueue(shared, self.place.bucket, call.clone());
             let _ends = EndsCall(&call);

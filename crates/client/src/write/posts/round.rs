@@ -13,7 +13,8 @@ use crate::write::call::{Batch, Call, Origin};
 
 /// Those who have seen its sign post within about this many round trips.
 const SPARE_LOOKS: u32 = 3;
-/// With more posted puts in a state, more of the next should wait to be absorbed.
+const IDLE_STATES_MAX: u32 = 3;
+/// It keeps the odds such that a state has about this many posted puts, and so seldom none.
 const PUTS_ENOUGH: usize = 8;
 
 /// It passes from batch to batch.
@@ -25,6 +26,7 @@ pub struct Round {
     /// How often it reads the board again, if that shows nothing.
     spare_looks: u32,
     sign: Sign,
+    odds_hold_until: u64,
     raised: Option<Raised>,
     keys: Keys,
     /// How many states in a row have changed no key.
@@ -44,17 +46,19 @@ impl Round {
         let mut round = last.unwrap_or_else(|| {
             let (shared, keys, bucket) = (shared.clone(), batch[0].keys.clone(), step.bucket);
             shared.hot.count_round(bucket, 1);
-            Round { shared, bucket, board: None, spare_looks: 0, sign: Sign::default(), raised: None, keys, idle_states: 0, claim: None, is_claimed: false, stands_back: false }
+            let shared_sign = shared.hot.last_sign(step.context(), bucket);
+            Round { shared, bucket, board: None, spare_looks: 0, sign: shared_sign, odds_hold_until: 0, raised: None, keys, idle_states: 0, claim: None, is_claimed: false, stands_back: false }
         });
         let posted = || batch.iter().filter(|call| call.posted.is_some());
-        let Sign { odds, .. } = round.sign;
-        let odds = match posted().filter(|call| call.needs == Needs::Nothing).count() {
-            0 => 0,
-            1..=3 => odds.saturating_sub(1),
-            puts => (odds + u8::from(puts > crate::knob("ENOUGH", PUTS_ENOUGH as u32) as usize)).min(Sign::ODDS_MAX),
-        };
+        let (mut odds, puts) = (round.sign.odds, posted().filter(|call| call.needs == Needs::Nothing).count());
+        // New odds show in the posts of the third state from now.
+        if state.rank.seq >= round.odds_hold_until {
+            odds = (odds + (puts / PUTS_ENOUGH).max(1).ilog2() as u8).saturating_sub(u8::from(puts < PUTS_ENOUGH / 2));
+            odds = odds.min(Sign::ODDS_MAX);
+            round.odds_hold_until = state.rank.seq + if odds == round.sign.odds { 0 } else { 3 };
+        }
         let crowd = (posted().count() + 1).ilog2() as u8;
-        (round.sign, round.spare_looks) = (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, crate::knob("SPARE", SPARE_LOOKS));
+        (round.sign, round.spare_looks) = (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, SPARE_LOOKS);
         round.idle_states = if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
         let takes_turns = || batch.iter().any(|call| call.origin != Origin::Postable && call.posted.is_none());
         round.stands_back = round.is_claimed || (shared.hot.has_rivals(step.context(), step.bucket) && takes_turns());
@@ -70,8 +74,7 @@ impl Round {
     /// For a batch that has written nothing.
     pub fn again(mut self, step: &Step) -> Option<Round> {
         self.spare_looks = self.spare_looks.checked_sub(1)?;
-        let invites = self.spare_looks >= crate::knob("LASTS", 1);
-        self.begin(step, None, invites)
+        self.begin(step, None, true)
     }
 
     /// Asks for the board, and queues a call so that there is a next batch.
@@ -82,7 +85,7 @@ impl Round {
         let word = sign.to_word(self.bucket, step.partition().floor.plus(0));
         let last = self.raised.take();
         // Writes that change nothing, as on a counter that has run out, are quicker as reads.
-        self.raised = (invites && self.idle_states < crate::knob("IDLE", 3)).then(|| Raised::renew(last, &route.lease, self.bucket, word));
+        self.raised = (invites && self.idle_states < IDLE_STATES_MAX).then(|| Raised::renew(last, &route.lease, self.bucket, word));
         self.board = Some(Board::ask(step, state)?);
         (shared.run_again)(self.bucket, self.call());
         Some(self)

@@ -2,15 +2,20 @@
 
 use std::rc::Rc;
 
-use fabric::{Flush, Ticket};
+use fabric::{Flush, Ticket, Time};
 use layout::{Bucket, Sign, Summary};
-use replica::{Context, Lease};
+use protocol::Heard;
+use replica::{Context, Lease, Step};
 
 use super::lane::office;
 
 /// A sign was put up within this many whole seconds, and only for a log that had been used within as many. So the log
 /// [outlasts](replica::register::is_spent) the post.
 pub const AGE_S_MAX: u32 = 1;
+
+/// If none of these has absorbed a put, it is posted.
+const ABSORBED_STATES: u64 = 3;
+const ABSORBED_ROUND_TRIPS: u32 = 8;
 
 /// One read of a bucket's sign.
 pub struct Glance(Ticket);
@@ -25,9 +30,41 @@ pub struct Served {
     pub sign: Sign,
 }
 
+impl Served {
+    /// How long a put that meets this sign waits to be absorbed, before it is posted.
+    pub fn put_waits(self, context: &Context, must_wait: bool) -> Awaited {
+        let waits = must_wait || !context.host.random().is_multiple_of(1 << self.sign.odds);
+        let time = context.round_trip.get() * ABSORBED_ROUND_TRIPS * u32::from(waits);
+        Awaited { seq: self.seq + ABSORBED_STATES, until: context.host.now() + time }
+    }
+}
+
+/// The end of a put's wait for another to absorb it.
+#[derive(Clone, Copy)]
+pub struct Awaited {
+    seq: u64,
+    until: Time,
+}
+
+impl Awaited {
+    pub fn is_over(self, context: &Context, served: Served) -> bool {
+        served.seq >= self.seq || context.host.now() >= self.until
+    }
+}
+
 impl Glance {
     pub fn ask(lease: &Lease, bucket: Bucket) -> Glance {
         Glance(lease.link.read(office(lease).sign(bucket), 8, Flush::No))
+    }
+
+    pub fn of(step: &Step) -> Option<Glance> {
+        step.meeting_place().map(|(_, route)| Glance::ask(&route.lease, step.bucket))
+    }
+
+    /// As [`Glance::served`], for the latest state that `step` has heard of.
+    pub fn served_in(&self, step: &Step) -> Option<Served> {
+        let (_, summary) = step.holder(step.judge(Heard::top)?).ok()?;
+        self.served(step.context(), step.bucket, step.partition().floor.plus(0), &summary)
     }
 
     pub fn ticket(&self) -> &Ticket {
