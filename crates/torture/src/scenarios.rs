@@ -294,7 +294,7 @@ pub fn race(run: &mut Run, settings: &Settings) -> Result<()> {
     Ok(())
 }
 
-/// Each server has several increments in flight, so that it posts sums. Any of them may be the combiner.
+/// Each server has several increments in flight, so that it posts sums. Any of them may be the one that serves the posts.
 pub fn relay(run: &mut Run, settings: &Settings) -> Result<()> {
     let flags = format!("--load hot-count --servers 30 --depth 4 --pause-us 5000 {PATIENT}");
     let (mut workers, began_ns) = (run.start_many(5, &flags, 1000)?, now_ns());
