@@ -24,6 +24,8 @@ pub enum Origin {
     Write,
     /// A write that would rather be [posted](crate::write::posts) than race many others. It is sent back for that.
     Postable,
+    /// The same for a put, which needs no post once another has absorbed it or made its condition false.
+    Put,
     /// A post of this server, whose reply has not come.
     Inquiry,
     /// A post from a board. It lasts for one attempt.
@@ -37,6 +39,10 @@ pub enum Origin {
 }
 
 impl Origin {
+    pub fn is_postable(self) -> bool {
+        matches!(self, Origin::Postable | Origin::Put)
+    }
+
     /// Whether no caller waits for the call here.
     pub fn is_for_others(self) -> bool {
         matches!(self, Origin::Mail | Origin::Round)

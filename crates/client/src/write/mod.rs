@@ -412,7 +412,7 @@ async fn attempt(
         latest.ask_for_commit(step);
     }
     let cuts = Cuts::of(step);
-    rivals.glance_again(shared, step);
+    rivals.glance_again(shared, step, latest.rank());
     let (base, acknowledged) = base(shared, step, batch, &latest, &cuts, mail).await?;
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));

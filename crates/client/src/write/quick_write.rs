@@ -73,7 +73,7 @@ enum Attempt {
     Answered(Result<(), Error>),
     Committed,
     /// The call would change something, but may not race yet.
-    WouldWrite { is_put: bool },
+    WouldWrite,
     /// The heads that were known have been replaced.
     Outdated,
     Lost,
@@ -111,12 +111,12 @@ pub struct Start<'a> {
 /// `None` if a call is for a step from the start.
 #[inline]
 pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Terms) -> Option<Start<'a>> {
-    let is_plain = matches!(terms.origin, Origin::Write | Origin::Postable)
+    let is_plain = matches!(terms.origin, Origin::Write | Origin::Postable | Origin::Put)
         && !matches!(terms.needs, Needs::Intents { .. } | Needs::AllNotes)
         && terms.waited.is_zero()
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));
     let has_rivals = shared.hot.has_rivals(shared.context(), bucket) || shared.overtaking.has_score(bucket);
-    let may_post = || terms.origin == Origin::Postable && shared.hot.has_log(shared.context(), bucket);
+    let may_post = || terms.origin.is_postable() && shared.hot.has_log(shared.context(), bucket);
     (is_plain && (!has_rivals || ((may_watch(shared, terms) || may_post()) && !shared.hot.serves(bucket)))).then_some(())?;
     let (turn, _watch) = match shared.queues.take_turn(bucket) {
         Some(turn) => (turn, None),
@@ -154,7 +154,7 @@ impl<'a> QuickWrite<'a> {
         let mut listens = start.has_rivals || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
         let (mut idle_looks, mut has_run_at) = (0, None);
-        let may_post = self.terms.origin == Origin::Postable && self.began < shared.post_by(self.terms.deadline);
+        let may_post = self.terms.origin.is_postable() && self.began < shared.post_by(self.terms.deadline);
         let (mut has_log, mut wait) = (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
         known.take_if(|_| has_log);
         for _ in 0..LOOKS_MAX {
@@ -168,21 +168,21 @@ impl<'a> QuickWrite<'a> {
             }
             idle_looks = if flat.heads() == heads { idle_looks + 1 } else { 0 };
             let is_claimed = self.heeds(&claims);
+            let (floor, top) = (era.map.partition(bucket.partition).floor.plus(0), (may_post && has_looked && (has_log || glance.as_ref().is_some_and(Glance::shows_any))).then(|| flat.top()).flatten());
+            has_log |= top.is_some_and(|top| top.read_record);
+            if let Some(served) = top.zip(glance.as_ref()).and_then(|(top, it)| it.served(shared.context(), bucket, floor, &top)) {
+                let write = flat.write(&mut ceiling);
+                let Some(outcome) = Box::pin(self.beside_posts(&era, write, ceiling, served, &mut wait)).await else { continue };
+                write::pass(shared, &mut turn.1, || None);
+                return Ok(outcome);
+            }
             if let Some(mut write) = flat.write(&mut ceiling) {
                 if self.is_absorbed(write.summary(), ceiling) {
                     shared.context().stats().absorbed += 1;
                     write::pass(shared, &mut turn.1, || None);
                     return Ok(Ok(()));
                 }
-                let floor = era.map.partition(bucket.partition).floor.plus(0);
-                write.opens_log = glance.as_ref().is_some_and(|it| it.shows_wish(shared.context(), bucket, floor));
-                has_log |= may_post && write.summary().read_record;
-                let served = glance.and_then(|it| it.served(shared.context(), bucket, floor, write.summary()));
-                if let Some(served) = served.filter(|_| may_post) {
-                    let Some(outcome) = Box::pin(self.beside_posts(&era, &mut write, served, &mut wait)).await else { continue };
-                    write::pass(shared, &mut turn.1, || None);
-                    return Ok(outcome);
-                }
+                write.opens_log = glance.is_some_and(|it| it.shows_wish(shared.context(), bucket, floor));
                 if !start.has_rivals && races == 0 && shared.queues.has_waiting(bucket) {
                     // One state will do for them all.
                     stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
@@ -204,7 +204,7 @@ impl<'a> QuickWrite<'a> {
                             return Ok(self.end(&era, write, &mut turn, outcome));
                         }
                         Attempt::Committed => return Ok(self.end(&era, write, &mut turn, Ok(()))),
-                        Attempt::WouldWrite { .. } => {}
+                        Attempt::WouldWrite => {}
                         Attempt::Lost => {
                             (races, listens) = (races + 1, true);
                             if races == RACES_MAX || !may_watch(shared, self.terms) {
@@ -239,22 +239,28 @@ impl<'a> QuickWrite<'a> {
 
     /// For a call that has found the bucket's sign up. `None` if it looks again, for the posts of others may yet absorb it or
     /// make its condition false.
-    async fn beside_posts(&mut self, era: &Era, write: &mut FlatWrite<'_, '_>, served: Served, wait: &mut Wait) -> Option<Result<(), Error>> {
-        let (context, rank) = (self.shared.context(), write.summary().rank());
+    async fn beside_posts(&mut self, era: &Era, write: Option<FlatWrite<'_, '_>>, ceiling: Option<Rank>, served: Served, wait: &mut Wait) -> Option<Result<(), Error>> {
+        let context = self.shared.context();
         self.shared.hot.note_served(context, self.bucket, served);
-        let waits = match self.terms.needs {
-            Needs::Nothing => {
-                let is_busy = self.shared.outbox.is_busy(self.bucket);
-                !wait.put.get_or_insert_with(|| served.put_waits(context, is_busy)).is_over(context, served)
+        if self.terms.origin != Origin::Put {
+            return Some(Err(TO_BE_POSTED));
+        }
+        let has_condition = self.terms.needs != Needs::Nothing;
+        let must_wait = has_condition || self.shared.outbox.is_busy(self.bucket);
+        let mut waits = !wait.put.get_or_insert_with(|| served.put_waits(context, must_wait)).is_over(context, served);
+        if let Some(mut write) = write {
+            let rank = write.summary().rank();
+            if self.is_absorbed(write.summary(), ceiling) {
+                context.stats().absorbed += 1;
+                return Some(Ok(()));
+            } else if has_condition && wait.held_at != Some(rank) {
+                match self.attempt(era, &mut write, None, false).await {
+                    Attempt::Answered(outcome) => return Some(outcome),
+                    Attempt::WouldWrite => waits &= wait.held_at.replace(rank).is_none() && served.seq > rank.seq,
+                    _ => waits = false,
+                }
             }
-            Needs::Versions if wait.held_at == Some(rank) => !write.is_at_rest(),
-            Needs::Versions => match self.attempt(era, write, None, false).await {
-                Attempt::Answered(outcome) => return Some(outcome),
-                Attempt::WouldWrite { is_put } => is_put && !write.is_at_rest() && wait.held_at.replace(rank).is_none(),
-                _ => false,
-            },
-            _ => false,
-        };
+        }
         (!waits).then_some(Err(TO_BE_POSTED))
     }
 
@@ -311,7 +317,7 @@ impl<'a> QuickWrite<'a> {
         if made.next == Next::Answer {
             return Attempt::Answered(made.outcome);
         } else if !may_race {
-            return Attempt::WouldWrite { is_put: made.entries.iter().any(|it| it.fingerprint == self.keys[0].1) };
+            return Attempt::WouldWrite;
         }
         let recall = self.terms.recall;
         recall::look(recall.into_iter()).await;

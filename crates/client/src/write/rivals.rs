@@ -134,7 +134,14 @@ impl Rivals {
         let glance = Glance::of(step);
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
-        glance.into_iter().try_for_each(|glance| self.heed_sign(shared, step, batch, &glance))?;
+        if let Some(glance) = glance {
+            // The step may have gone on from a look that was made before it began.
+            let may_have_log = step.judge(Heard::top).and_then(|top| step.holder(top).ok()).is_some_and(|(_, it)| it.read_record);
+            if may_have_log && batch.iter().any(|call| call.origin.is_postable()) {
+                shared.host().timeout(step.context().patience(), glance.ticket().clone()).await;
+            }
+            self.heed_sign(shared, step, batch, &glance)?;
+        }
         let seen_before = self.senior.take();
         // A turn that began with a guard lasts while that stands. The claim may be a reader's, which waits for this batch.
         let has_turn = own_guard.is_some() && step.judge(Heard::top) == own_guard;
@@ -152,10 +159,10 @@ impl Rivals {
     /// absorbed. If it is not, it wishes for a log for those that keep losing.
     fn heed_sign(&mut self, shared: &Shared, step: &Step, batch: &mut Batch, glance: &Glance) -> Result<(), Fault> {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
-        let goes = |call: &Call| call.origin == Origin::Postable && is_served(shared, call);
+        let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
             // A put needs no win once it is absorbed.
-            let races_min = |call: &Call| shared.combine_after_races + if call.needs == Needs::Nothing { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0);
+            let races_min = |call: &Call| shared.combine_after_races + if call.origin == Origin::Put { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0);
             let wishes = batch.iter().any(|call| call.races.get() >= races_min(call) && goes(call));
             let place = wishes.then(|| step.meeting_place()).flatten();
             place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
@@ -178,8 +185,8 @@ impl Rivals {
     }
 
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
-    pub fn glance_again(&mut self, shared: &Shared, step: &Step) {
-        let has_log = shared.hot.has_log(step.context(), step.bucket) || self.races > 0;
+    pub fn glance_again(&mut self, shared: &Shared, step: &Step, base: Rank) {
+        let has_log = step.holder(base).is_ok_and(|(_, summary)| summary.read_record);
         self.last_glance = (has_log && !shared.hot.serves(step.bucket)).then(|| Glance::of(step)).flatten();
     }
 
@@ -235,13 +242,13 @@ fn has_posts(batch: &Batch) -> bool {
 }
 
 fn can_post(call: &Rc<Call>) -> bool {
-    call.origin == Origin::Postable || call.posted.is_some()
+    call.origin.is_postable() || call.posted.is_some()
 }
 
 /// Whether the server whose sign is up would carry the call out.
 fn is_served(shared: &Shared, call: &Call) -> bool {
     match &call.posted {
         Some(posted) => !posted.insists.get(),
-        None => call.origin == Origin::Postable && shared.host().now() < shared.post_by(call.deadline),
+        None => call.origin.is_postable() && shared.host().now() < shared.post_by(call.deadline),
     }
 }

@@ -156,6 +156,13 @@ impl<'a> Flat<'a> {
         Some((heard, summaries))
     }
 
+    /// The summary of the highest state in the slots.
+    #[inline]
+    pub fn top(&self) -> Option<Summary> {
+        let summaries = self.slots.as_ref()?.iter().filter_map(|slot| slot.summary(self.geometry(), self.bucket));
+        summaries.max_by_key(Summary::rank)
+    }
+
     /// Whether to look again may help, for the slots show a view that goes on.
     pub fn goes_on(&self) -> bool {
         self.heard().is_some_and(|(heard, _)| heard.under_way().is_some()) && self.has_time_to_spare()

@@ -119,7 +119,7 @@ fn a_bucket_that_has_cooled_gives_back_the_room_of_its_log() {
 /// The deadline is 100 round trips away, and the hottest key gets 130 writes in each.
 #[test]
 fn no_call_fails_in_a_rush_with_long_round_trips() {
-    let flags = "rush --round-trip-us 20000 --rate 1170000 --hot 16 --round-trips 100";
+    let flags = "rush --round-trip-us 20000 --rate 1170000 --boxes 3 --hot 2 --round-trips 100";
     let fortunes = Rush::parse_from(flags.split(' ')).gather().unwrap();
     assert!(fortunes.failures.is_empty(), "{fortunes}");
 }

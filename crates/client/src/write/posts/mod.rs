@@ -51,7 +51,11 @@ pub async fn write(shared: &Rc<Shared>, key: Bytes, order: Order, terms: Terms<'
     let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
     loop {
         if races {
-            let origin = if posts_left > 0 { Origin::Postable } else { Origin::Write };
+            let origin = match order {
+                _ if posts_left == 0 => Origin::Write,
+                Order::Put { .. } => Origin::Put,
+                _ => Origin::Postable,
+            };
             match race(shared, &key, &order, Terms { origin, ..terms }).await {
                 Err(TO_BE_POSTED) => {}
                 outcome => return outcome,

@@ -60,7 +60,7 @@ impl Round {
         let crowd = (posted().count() + 1).ilog2() as u8;
         (round.sign, round.spare_looks) = (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, SPARE_LOOKS);
         round.idle_states = if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
-        let takes_turns = || batch.iter().any(|call| call.origin != Origin::Postable && call.posted.is_none());
+        let takes_turns = || batch.iter().any(|call| !call.origin.is_postable() && call.posted.is_none());
         round.stands_back = round.is_claimed || (shared.hot.has_rivals(step.context(), step.bucket) && takes_turns());
         // A log that this very state has opened is not committed yet.
         round.begin(step, Some(state), posts.log.since + 1 < state.rank.seq)

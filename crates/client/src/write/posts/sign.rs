@@ -67,6 +67,12 @@ impl Glance {
         self.served(step.context(), step.bucket, step.partition().floor.plus(0), &summary)
     }
 
+    /// False if the word is blank, as it is for nearly all writes.
+    #[inline]
+    pub fn shows_any(&self) -> bool {
+        self.0.peek().is_some_and(|it| it.is_ok_and(|word| word != [0; 8]))
+    }
+
     pub fn ticket(&self) -> &Ticket {
         &self.0
     }
