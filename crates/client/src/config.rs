@@ -25,8 +25,8 @@ pub struct Config {
     pub node_cache: NodeCache,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
-    /// An increment, a delete or a new deadline that has lost this many races is left on a box, for whichever server
-    /// writes its bucket next.
+    /// Once an increment, a delete or a new deadline has lost this many races, or a put two more, the writes of its bucket
+    /// are left on a box, and one server makes them all.
     pub combine_after_races: u32,
     /// How long the server waits for boxes and for space. Each time is taken as at least 10 µs, and at most a day.
     pub timing: Timing,
@@ -43,7 +43,7 @@ impl Default for Config {
             cache_bytes: 32 << 20,
             node_cache: NodeCache::new(256 << 20),
             calls_max: 16 << 10,
-            combine_after_races: 2,
+            combine_after_races: 1,
             timing: Timing::default(),
             tag_keys_max: TAG_KEYS_MAX,
         }

@@ -116,7 +116,8 @@ impl Letter {
 
     /// What a cell needs for orders whose keys and values have these lengths together.
     pub fn cell_bytes(lengths: impl Iterator<Item = usize>) -> usize {
-        1 + Letter::FIXED_BYTES + lengths.map(|bytes| Reply::BYTES + Letter::ORDER_BYTES + bytes).sum::<usize>()
+        1 + Letter::FIXED_BYTES
+            + lengths.map(|bytes| Reply::BYTES + Letter::ORDER_BYTES + bytes).sum::<usize>()
     }
 
     pub fn post(&self, place: usize) -> Post {
@@ -240,12 +241,20 @@ impl Sign {
 
     pub fn to_word(self, bucket: Bucket, floor: u64) -> u64 {
         let hash = checksum_words(floor, [bucket.to_word()]) << 48 | 1 << 63;
-        hash | u64::from(self.second) << 40 | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.crowd) << 32 | u64::from(self.seq)
+        hash | u64::from(self.second) << 40
+            | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.crowd) << 32
+            | u64::from(self.seq)
     }
 
     pub fn from_word(word: u64, bucket: Bucket, floor: u64) -> Option<Sign> {
         let (second, both) = ((word >> 40) as u8, (word >> 32) as u8);
-        let sign = Sign { seq: word as u32, second, is_wish: both >> 7 == 1, odds: both >> 4 & Sign::ODDS_MAX, crowd: both & 15 };
+        let sign = Sign {
+            seq: word as u32,
+            second,
+            is_wish: both >> 7 == 1,
+            odds: both >> 4 & Sign::ODDS_MAX,
+            crowd: both & 15,
+        };
         (sign.to_word(bucket, floor) == word).then_some(sign)
     }
 }
@@ -298,7 +307,9 @@ impl PostOffice {
     }
 
     pub fn sign(&self, bucket: Bucket) -> u64 {
-        self.start + self.lease_slots * Thanks::BYTES as u64 + checksum_words(1, [bucket.to_word()]) % self.lease_slots * 8
+        self.start
+            + self.lease_slots * Thanks::BYTES as u64
+            + checksum_words(1, [bucket.to_word()]) % self.lease_slots * 8
     }
 
     /// Buckets share the boards.

@@ -515,7 +515,8 @@ impl Server {
 
     async fn order(&self, key: Bytes, order: Order) -> Result<Outcome, Error> {
         self.to_its_end(async move |server| {
-            let terms = server.terms(order.needs()); posts::write(&server.shared, key, order, terms).await
+            let terms = server.terms(order.needs());
+            posts::write(&server.shared, key, order, terms).await
         })
         .await
     }

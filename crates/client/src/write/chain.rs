@@ -50,7 +50,6 @@ impl Link {
         let Some(handover) = handover else { return Link::default() };
         let has_rivals = || shared.hot.has_rivals(shared.context(), step.bucket);
         if handover.round.as_ref().map_or_else(has_rivals, |round| round.stands_back) {
-            crate::tr!(shared, "chain stops");
             return Link { round: handover.round, ..Link::default() };
         }
         step.inherit(handover.legacy);

@@ -87,7 +87,9 @@ impl HotBuckets {
     /// What a new round can go on from.
     pub fn last_sign(&self, context: &Context, bucket: Bucket) -> Sign {
         let seen = self.with(bucket, |hot| hot.served).flatten();
-        let is_recent = |&(_, at): &(Served, Time)| at + context.round_trip.get() * RIVALS_ROUND_TRIPS > context.host.now();
+        let is_recent = |&(_, at): &(Served, Time)| {
+            at + context.round_trip.get() * RIVALS_ROUND_TRIPS > context.host.now()
+        };
         seen.filter(is_recent).map(|(served, _)| served.sign).unwrap_or_default()
     }
 

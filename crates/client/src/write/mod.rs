@@ -33,8 +33,8 @@ use self::base::Wants;
 use self::call::{Batch, Call, Origin, succeed_when_confirmed};
 use self::chain::{Handover, Link};
 use self::posts::mail::{Acknowledged, Board, Mail};
-use self::posts::round::Round;
 use self::posts::posted::Logbook;
+use self::posts::round::Round;
 use self::queue::Turn;
 use self::rivals::Rivals;
 use crate::error::Error;
@@ -170,7 +170,6 @@ async fn drive(
             Ok(Attempt::Guarded(mark)) => {
                 (guarding, guards.own, round) = (Some(Box::new(step.legacy())), Some(mark), link.round);
                 batch.extend(round.as_ref().map(Round::call));
-                crate::tr!(shared, "guard");
                 continue;
             }
             Ok(Attempt::TooEarly) => continue,
@@ -183,7 +182,6 @@ async fn drive(
             }
             Err(fault) => fault,
         };
-        crate::tr!(shared, "fault {:?} {} calls {} {:?}", bucket, match fault { Fault::Raced => "raced", Fault::NoSpace{..} => "space", _ => "other" }, batch.len(), batch.first().map(|it| it.origin));
         // A segment is on its way. Meanwhile others had better post than race.
         round = link.round.take().filter(|_| matches!(fault, Fault::NoSpace { .. }) && !fault.is_drought());
         drop(link);
@@ -221,7 +219,9 @@ async fn finish(
             acknowledge();
             link.await_copies(shared, step).await;
             link.round = link.round.take().and_then(|round| round.again(step));
-            pass(shared, turn, || (step.has_inherited() || link.round.is_some()).then(|| link.hand_over(step)));
+            pass(shared, turn, || {
+                (step.has_inherited() || link.round.is_some()).then(|| link.hand_over(step))
+            });
             return Ok(());
         }
         Ran::InDoubt(in_doubt) => {
@@ -232,7 +232,6 @@ async fn finish(
         }
     };
     link.await_copies(shared, step).await;
-    crate::tr!(shared, "won {:?} {} calls {} log {:?} blind {} guarded {}", step.bucket, won.state().rank.seq, batch.len(), won.state().posts.as_ref().map(|it| it.log.receipts.len()), won.state().blind, won.state().guarded);
     let last = link.round.take();
     link.round = turn.is_held().then(|| Round::after(last, shared, step, batch, won.state())).flatten();
     // The next batch may build on it before these calls are answered. But to run that batch may keep this thread for
@@ -664,7 +663,13 @@ fn apply(
     // And a call that has fetched a collection's nodes runs before a job's install takes them away.
     // Beside posts the puts come last, or the deadlines that they set would take a guard. And so do those with a condition.
     if batch.iter().any(|call| call.posted.is_some()) {
-        batch.sort_by_key(|call| (call.needs == Needs::Nothing, call.posted.as_ref().is_some_and(|it| it.is_put), call.waited.is_zero()));
+        batch.sort_by_key(|call| {
+            (
+                call.needs == Needs::Nothing,
+                call.posted.as_ref().is_some_and(|it| it.is_put),
+                call.waited.is_zero(),
+            )
+        });
     } else {
         batch.sort_by_key(|call| (call.needs != Needs::Nothing, call.waited.is_zero()));
     }

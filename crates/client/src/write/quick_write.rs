@@ -117,7 +117,8 @@ pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Te
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));
     let has_rivals = shared.hot.has_rivals(shared.context(), bucket) || shared.overtaking.has_score(bucket);
     let may_post = || terms.origin.is_postable() && shared.hot.has_log(shared.context(), bucket);
-    (is_plain && (!has_rivals || ((may_watch(shared, terms) || may_post()) && !shared.hot.serves(bucket)))).then_some(())?;
+    (is_plain && (!has_rivals || ((may_watch(shared, terms) || may_post()) && !shared.hot.serves(bucket))))
+        .then_some(())?;
     let (turn, _watch) = match shared.queues.take_turn(bucket) {
         Some(turn) => (turn, None),
         // Without rivals, to share the next batch is quicker.
@@ -155,7 +156,8 @@ impl<'a> QuickWrite<'a> {
         let mut known = shared.heads.take(shared.context(), &era, bucket).filter(|_| !start.has_rivals);
         let (mut idle_looks, mut has_run_at) = (0, None);
         let may_post = self.terms.origin.is_postable() && self.began < shared.post_by(self.terms.deadline);
-        let (mut has_log, mut wait) = (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
+        let (mut has_log, mut wait) =
+            (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
         known.take_if(|_| has_log);
         for _ in 0..LOOKS_MAX {
             let glance = known.is_none().then(|| Glance::ask(flat.lease(flat.meeting_place()), bucket));
@@ -168,11 +170,23 @@ impl<'a> QuickWrite<'a> {
             }
             idle_looks = if flat.heads() == heads { idle_looks + 1 } else { 0 };
             let is_claimed = self.heeds(&claims);
-            let (floor, top) = (era.map.partition(bucket.partition).floor.plus(0), (may_post && has_looked && (has_log || glance.as_ref().is_some_and(Glance::shows_any))).then(|| flat.top()).flatten());
+            let (floor, top) = (
+                era.map.partition(bucket.partition).floor.plus(0),
+                (may_post && has_looked && (has_log || glance.as_ref().is_some_and(Glance::shows_any)))
+                    .then(|| flat.top())
+                    .flatten(),
+            );
             has_log |= top.is_some_and(|top| top.read_record);
-            if let Some(served) = top.zip(glance.as_ref()).and_then(|(top, it)| it.served(shared.context(), bucket, floor, &top)) {
+            if let Some(served) = top
+                .zip(glance.as_ref())
+                .and_then(|(top, it)| it.served(shared.context(), bucket, floor, &top))
+            {
                 let write = flat.write(&mut ceiling);
-                let Some(outcome) = Box::pin(self.beside_posts(&era, write, ceiling, served, &mut wait)).await else { continue };
+                let Some(outcome) =
+                    Box::pin(self.beside_posts(&era, write, ceiling, served, &mut wait)).await
+                else {
+                    continue;
+                };
                 write::pass(shared, &mut turn.1, || None);
                 return Ok(outcome);
             }
@@ -227,7 +241,9 @@ impl<'a> QuickWrite<'a> {
                 }
             }
             if has_looked
-                && (idle_looks == IDLE_LOOKS_MAX || !(has_log || may_watch(shared, self.terms)) || !flat.goes_on())
+                && (idle_looks == IDLE_LOOKS_MAX
+                    || !(has_log || may_watch(shared, self.terms))
+                    || !flat.goes_on())
             {
                 // A step must read a claim for itself.
                 stage = Stage::Unsent(flat.legacy().filter(|_| !is_claimed).map(Box::new));
@@ -239,7 +255,14 @@ impl<'a> QuickWrite<'a> {
 
     /// For a call that has found the bucket's sign up. `None` if it looks again, for the posts of others may yet absorb it or
     /// make its condition false.
-    async fn beside_posts(&mut self, era: &Era, write: Option<FlatWrite<'_, '_>>, ceiling: Option<Rank>, served: Served, wait: &mut Wait) -> Option<Result<(), Error>> {
+    async fn beside_posts(
+        &mut self,
+        era: &Era,
+        write: Option<FlatWrite<'_, '_>>,
+        ceiling: Option<Rank>,
+        served: Served,
+        wait: &mut Wait,
+    ) -> Option<Result<(), Error>> {
         let context = self.shared.context();
         self.shared.hot.note_served(context, self.bucket, served);
         if self.terms.origin != Origin::Put {
@@ -247,7 +270,8 @@ impl<'a> QuickWrite<'a> {
         }
         let has_condition = self.terms.needs != Needs::Nothing;
         let must_wait = has_condition || self.shared.outbox.is_busy(self.bucket);
-        let mut waits = !wait.put.get_or_insert_with(|| served.put_waits(context, must_wait)).is_over(context, served);
+        let mut waits =
+            !wait.put.get_or_insert_with(|| served.put_waits(context, must_wait)).is_over(context, served);
         if let Some(mut write) = write {
             let rank = write.summary().rank();
             if self.is_absorbed(write.summary(), ceiling) {
@@ -256,7 +280,9 @@ impl<'a> QuickWrite<'a> {
             } else if has_condition && wait.held_at != Some(rank) {
                 match self.attempt(era, &mut write, None, false).await {
                     Attempt::Answered(outcome) => return Some(outcome),
-                    Attempt::WouldWrite => waits &= wait.held_at.replace(rank).is_none() && served.seq > rank.seq,
+                    Attempt::WouldWrite => {
+                        waits &= wait.held_at.replace(rank).is_none() && served.seq > rank.seq
+                    }
                     _ => waits = false,
                 }
             }

@@ -15,11 +15,11 @@ use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::absorb;
-use crate::write::posts::sign::{Awaited, Glance};
-#[cfg(doc)]
-use crate::write::posts::sign::Served;
 use crate::write::call::{Batch, Call, Origin};
 use crate::write::posts::TO_BE_POSTED;
+#[cfg(doc)]
+use crate::write::posts::sign::Served;
+use crate::write::posts::sign::{Awaited, Glance};
 
 /// Most losers need no swap after all: their put is absorbed, their condition fails, or their write is posted.
 const CLAIM_AFTER_RACES: u32 = 2;
@@ -27,6 +27,8 @@ const CLAIM_AFTER_RACES: u32 = 2;
 const CLAIM_ROUND_TRIPS: u32 = 8;
 /// About how long a post has waited by the time that a batch has it.
 const POST_ROUND_TRIPS: u32 = 12;
+/// A put loses so many more races than other writes, before it wishes for posts.
+const PUT_RACES: u32 = 2;
 /// The share of other writes that look for a claim.
 pub const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
@@ -66,7 +68,11 @@ impl Rivals {
             shared.hot.note_rival(context, bucket);
             // The winner reads the board.
             let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| !posted.insists.get());
-            batch.iter().filter(yields).filter(|_| self.senior.is_none()).for_each(|call| call.fail(TO_BE_POSTED));
+            batch
+                .iter()
+                .filter(yields)
+                .filter(|_| self.senior.is_none())
+                .for_each(|call| call.fail(TO_BE_POSTED));
         } else {
             // Nobody else should wait while this batch waits for a box or for space.
             self.own = None;
@@ -118,7 +124,10 @@ impl Rivals {
             // States above those that it has heard of may have been committed before its calls began.
             return register::look(step).await;
         }
-        if self.races == 0 && !shared.hot.has_log(shared.context(), step.bucket) && shared.overtaking.begin(step, batch) {
+        if self.races == 0
+            && !shared.hot.has_log(shared.context(), step.bucket)
+            && shared.overtaking.begin(step, batch)
+        {
             Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
             if batch.is_empty() {
                 return Ok(());
@@ -136,7 +145,10 @@ impl Rivals {
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
         if let Some(glance) = glance {
             // The step may have gone on from a look that was made before it began.
-            let may_have_log = step.judge(Heard::top).and_then(|top| step.holder(top).ok()).is_some_and(|(_, it)| it.read_record);
+            let may_have_log = step
+                .judge(Heard::top)
+                .and_then(|top| step.holder(top).ok())
+                .is_some_and(|(_, it)| it.read_record);
             if may_have_log && batch.iter().any(|call| call.origin.is_postable()) {
                 shared.host().timeout(step.context().patience(), glance.ticket().clone()).await;
             }
@@ -157,12 +169,20 @@ impl Rivals {
 
     /// If the bucket's sign is up, it sends back the writes that are to be posted. An error means that the rest wait to be
     /// absorbed. If it is not, it wishes for a log for those that keep losing.
-    fn heed_sign(&mut self, shared: &Shared, step: &Step, batch: &mut Batch, glance: &Glance) -> Result<(), Fault> {
+    fn heed_sign(
+        &mut self,
+        shared: &Shared,
+        step: &Step,
+        batch: &mut Batch,
+        glance: &Glance,
+    ) -> Result<(), Fault> {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
             // A put needs no win once it is absorbed.
-            let races_min = |call: &Call| shared.combine_after_races + if call.origin == Origin::Put { crate::knob("PUTRACES", 2) } else { 0 } - crate::knob("SOONER", 0);
+            let races_min = |call: &Call| {
+                shared.combine_after_races + if call.origin == Origin::Put { PUT_RACES } else { 0 }
+            };
             let wishes = batch.iter().any(|call| call.races.get() >= races_min(call) && goes(call));
             let place = wishes.then(|| step.meeting_place()).flatten();
             place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
@@ -173,7 +193,8 @@ impl Rivals {
             return Ok(());
         }
         shared.hot.note_served(context, bucket, served);
-        let puts_wait = !self.awaited.get_or_insert_with(|| served.put_waits(context, false)).is_over(context, served);
+        let puts_wait =
+            !self.awaited.get_or_insert_with(|| served.put_waits(context, false)).is_over(context, served);
         let going = batch.iter().filter(|call| goes(call) && !(puts_wait && call.needs == Needs::Nothing));
         going.for_each(|call| call.fail(TO_BE_POSTED));
         batch.retain(|call| call.is_open());

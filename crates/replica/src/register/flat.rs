@@ -159,7 +159,8 @@ impl<'a> Flat<'a> {
     /// The summary of the highest state in the slots.
     #[inline]
     pub fn top(&self) -> Option<Summary> {
-        let summaries = self.slots.as_ref()?.iter().filter_map(|slot| slot.summary(self.geometry(), self.bucket));
+        let summaries =
+            self.slots.as_ref()?.iter().filter_map(|slot| slot.summary(self.geometry(), self.bucket));
         summaries.max_by_key(Summary::rank)
     }
 

@@ -23,7 +23,8 @@ async fn haunt(pool: &Pool, nodes: &[Rc<Node>]) {
         let model = world.dice.pick(&pool.network.boxes);
         let (office, slots) = (Scratch::of(model.greeting()).posts, model.greeting().lease_slots);
         let start = office.thanks(0).expect("there is a slot");
-        let mut old = model.peek(start, (office.cell(slots - 1, LaneCell(1)).end - start) as usize, <[u8]>::to_vec);
+        let mut old =
+            model.peek(start, (office.cell(slots - 1, LaneCell(1)).end - start) as usize, <[u8]>::to_vec);
         if world.dice.one_in(3) {
             world.dice.pick(nodes).process.pause_until(world.now() + world.dice.up_to(ms(300)));
             old.fill(0);
@@ -52,7 +53,10 @@ async fn crowd(
         Ok(())
     };
     futures::try_join!(try_join_all(nodes.iter().chain(nodes).map(caller)), faults)?;
-    require(nodes.iter().map(|it| server_of(it).stats().combined).sum::<u64>() > 100, "few writes were posted")
+    require(
+        nodes.iter().map(|it| server_of(it).stats().combined).sum::<u64>() > 100,
+        "few writes were posted",
+    )
 }
 
 #[test]

@@ -42,7 +42,8 @@ pub fn office(lease: &Lease) -> PostOffice {
 
 /// Whether a write whose key and value take so many bytes can be posted at all.
 pub fn could_take(lease: &Lease, bytes: usize) -> bool {
-    bytes <= usize::from(u16::MAX) && office(lease).cells_for(Letter::cell_bytes([bytes].into_iter())).next().is_some()
+    bytes <= usize::from(u16::MAX)
+        && office(lease).cells_for(Letter::cell_bytes([bytes].into_iter())).next().is_some()
 }
 
 /// What a letter should stay within, so that others have room beside it.

@@ -78,7 +78,9 @@ impl Board {
         let cells = Vec::from_iter((0..).zip(&flags[..]).filter(|&(_, &flag)| flag != 0).map(ask));
         let is_same = step.route(self.replica).is_ok_and(|route| Rc::ptr_eq(&route.lease, &self.lease));
         let check = match step.judge(Heard::read) {
-            Ok(Read::Committed(rank)) if is_same && !cells.is_empty() => Some((rank, self.lease.ask_for_clocks())),
+            Ok(Read::Committed(rank)) if is_same && !cells.is_empty() => {
+                Some((rank, self.lease.ask_for_clocks()))
+            }
             _ => None,
         };
         Mail { board: self, cells, check }
@@ -96,7 +98,13 @@ impl Mail {
     }
 
     /// Adds to `batch` the posts that are due in `base`, the oldest first.
-    pub async fn collect(mut self, shared: &Shared, step: &Step, base: &State, batch: &mut Batch) -> Acknowledged {
+    pub async fn collect(
+        mut self,
+        shared: &Shared,
+        step: &Step,
+        base: &State,
+        batch: &mut Batch,
+    ) -> Acknowledged {
         let Some(posts) = &base.posts else { return Vec::new() };
         self.board.ask_for_thanks(base, CLOSED_RECEIPTS_MAX);
         let Board { lease, thanks, .. } = self.board;
@@ -107,18 +115,23 @@ impl Mail {
         for (slot, address, ticket) in &self.cells {
             let letter = ticket.peek().and_then(Result::ok).and_then(Letter::decode);
             let Some(letter) = letter.filter(|it| it.bucket == step.bucket) else { continue };
-            let is_due = |&place: &usize| letter.post(place).standing(base.rank.seq, Some(&posts.log)) == Standing::Due;
+            let is_due = |&place: &usize| {
+                letter.post(place).standing(base.rank.seq, Some(&posts.log)) == Standing::Due
+            };
             let call = |place| Posted::read(shared, &letter, place, *slot, (&lease, *address));
             let calls = (0..letter.orders.len()).filter(is_due).filter_map(call);
             due.extend(calls.map(|call| (letter.first.after, call)));
         }
         due.sort_by_key(|&(after, _)| after);
-        batch.extend(due.into_iter().map(|(_, call)| call).take(CALLS_PER_STEP_MAX.saturating_sub(batch.len())));
+        batch.extend(
+            due.into_iter().map(|(_, call)| call).take(CALLS_PER_STEP_MAX.saturating_sub(batch.len())),
+        );
 
         let is_thanked = |(receipt, ticket): &((u64, u32), Ticket)| {
             ticket.peek().is_some_and(|it| it.is_ok_and(|it| Thanks::acknowledge(it, *receipt)))
         };
-        let mut acknowledged = Vec::from_iter(thanks.into_iter().filter(is_thanked).map(|(receipt, _)| receipt));
+        let mut acknowledged =
+            Vec::from_iter(thanks.into_iter().filter(is_thanked).map(|(receipt, _)| receipt));
         acknowledged.sort_unstable();
         acknowledged
     }

@@ -42,10 +42,15 @@ pub(crate) const TO_BE_POSTED: Error = Error::Invalid("the write is to be posted
 const POSTS_MAX: u32 = 8;
 
 /// Carries out `order`: by a race, or by a post if the bucket is contended.
-pub async fn write(shared: &Rc<Shared>, key: Bytes, order: Order, terms: Terms<'_>) -> Result<Outcome, Error> {
+pub async fn write(
+    shared: &Rc<Shared>,
+    key: Bytes,
+    order: Order,
+    terms: Terms<'_>,
+) -> Result<Outcome, Error> {
     // A post may be applied for a while after its caller has given up. An increment then replaces no newer value.
     let is_add = matches!(order, Order::Add { .. });
-    let may_post = (terms.recall.is_none() || is_add) && (crate::knob("PUTS", 1) == 1 || !matches!(order, Order::Put { .. }));
+    let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
     // Other writes may need no post after a look.
     let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
@@ -69,7 +74,9 @@ pub async fn write(shared: &Rc<Shared>, key: Bytes, order: Order, terms: Terms<'
         if !terms.recall.is_none_or(Recall::may_send) {
             return Err(Error::Unavailable);
         }
-        if let Some(outcome) = Box::pin(poster::post(shared, &key, order.clone(), terms.deadline, terms.recall)).await {
+        if let Some(outcome) =
+            Box::pin(poster::post(shared, &key, order.clone(), terms.deadline, terms.recall)).await
+        {
             return outcome;
         }
         terms.recall.into_iter().for_each(Recall::note_in_vain);

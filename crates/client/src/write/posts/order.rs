@@ -58,7 +58,9 @@ impl Order {
     #[inline]
     pub fn run(&self, update: &mut Update, key: &Bytes) -> Outcome {
         match *self {
-            Order::Put { condition: Some(it), .. } if !it.holds(update.version(key)) => Outcome::StoredIf(None),
+            Order::Put { condition: Some(it), .. } if !it.holds(update.version(key)) => {
+                Outcome::StoredIf(None)
+            }
             Order::Put { ref value, expiry, condition } => {
                 let expires_at_ms = update.deadline_ms(expiry);
                 update.put_until(key, value.clone(), expires_at_ms);
@@ -146,7 +148,8 @@ fn to_words(condition: Option<Condition>, expiry: Expiry) -> [u64; 3] {
 }
 
 fn from_words([kinds, version, ms]: [u64; 3]) -> (Option<Condition>, Expiry) {
-    let conditions = [None, Some(Condition::Absent), Some(Condition::Present), Some(Condition::At(Version(version)))];
+    let conditions =
+        [None, Some(Condition::Absent), Some(Condition::Present), Some(Condition::At(Version(version)))];
     let expiry = match kinds >> 2 {
         0 => Expiry::Never,
         1 => Expiry::After(Duration::from_millis(ms)),
@@ -158,7 +161,13 @@ fn from_words([kinds, version, ms]: [u64; 3]) -> (Option<Condition>, Expiry) {
 impl Outcome {
     /// Whether the order has found work to do. One that has not is better off as a read.
     pub fn is_change(self) -> bool {
-        matches!(self, Outcome::Added(Increment::Done(_)) | Outcome::Held(true) | Outcome::Stored | Outcome::StoredIf(Some(_)))
+        matches!(
+            self,
+            Outcome::Added(Increment::Done(_))
+                | Outcome::Held(true)
+                | Outcome::Stored
+                | Outcome::StoredIf(Some(_))
+        )
     }
 
     /// Of the outcome of some orders and [then](Order::then) `last`: that of the former, and that of `last`.

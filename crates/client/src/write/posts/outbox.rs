@@ -83,7 +83,8 @@ impl Outbox {
         let (mut all, mut groups) = (self.waiting.borrow_mut(), Vec::<Group>::new());
         let Some(waiting) = all.get_mut(&bucket) else { return groups };
         for next in std::mem::take(waiting) {
-            let (has_room, own_bytes) = (groups.len() < Letter::ORDERS_MAX, next.key.len() + next.order.value().len());
+            let (has_room, own_bytes) =
+                (groups.len() < Letter::ORDERS_MAX, next.key.len() + next.order.value().len());
             let fits = Letter::cell_bytes(groups.iter().map(Group::bytes).chain([own_bytes])) <= room_bytes;
             let may_join = |group: &&mut Group| fits || next.order.value().len() <= group.order.value().len();
             let mut alike = groups.iter_mut().filter(|group| *group.key() == next.key).filter(may_join);

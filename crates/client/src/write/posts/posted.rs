@@ -183,7 +183,10 @@ impl Logbook {
             return false;
         }
         // To run it now would take a guard.
-        if call.origin == Origin::Mail && call.needs.minds_deadlines() && update.has_new_deadline(call.keys[0].1) {
+        if call.origin == Origin::Mail
+            && call.needs.minds_deadlines()
+            && update.has_new_deadline(call.keys[0].1)
+        {
             return false;
         }
         let receipts_max = PostLog::receipts_max(step.geometry());

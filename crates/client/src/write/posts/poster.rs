@@ -15,16 +15,16 @@ use fabric::{Flush, Time};
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use layout::{Bucket, Letter, Reply, SLOT_BYTES, Slot};
-use protocol::post::{Standing, WINDOW};
 use protocol::ReplicaSet;
+use protocol::post::{Standing, WINDOW};
 use replica::{Retry, Route, Signal};
 
 use super::TO_BE_POSTED;
-use super::sign::{Glance, Served};
 use super::lane::{self, Envelope};
 use super::order::{Order, Outcome};
 use super::outbox::{Fate, Group, Waiting};
 use super::posted::Posted;
+use super::sign::{Glance, Served};
 use crate::error::Error;
 use crate::recall::{self, Recall};
 use crate::shared::Shared;
@@ -100,7 +100,8 @@ async fn post_all(shared: Rc<Shared>, bucket: Bucket) {
             !groups.is_empty() && parts().all(|it| shared.host().now() < shared.post_by(it.deadline));
         let place = place.filter(|it| is_in_time && shared.host().now() < it.lasts_until);
         let mut fates = vec![None; groups.len()];
-        if let Some(posting) = place.and_then(|it| Posting::send(&shared, it, &groups, deadline_ms, deadline)) {
+        if let Some(posting) = place.and_then(|it| Posting::send(&shared, it, &groups, deadline_ms, deadline))
+        {
             fates = posting.fates(deadline).await;
         }
         let done: u64 = groups.into_iter().zip(fates).map(|(group, fate)| group.end(fate)).sum();
@@ -154,7 +155,13 @@ struct Posting<'a> {
 }
 
 impl<'a> Posting<'a> {
-    fn send(shared: &'a Rc<Shared>, place: Place, groups: &[Group], deadline_ms: u64, deadline: Time) -> Option<Posting<'a>> {
+    fn send(
+        shared: &'a Rc<Shared>,
+        place: Place,
+        groups: &[Group],
+        deadline_ms: u64,
+        deadline: Time,
+    ) -> Option<Posting<'a>> {
         let Place { bucket, served: Served { floor, seq: after, .. }, .. } = place;
         let bytes = Letter::cell_bytes(groups.iter().map(Group::bytes));
         let envelope = shared.outbox.lanes.reserve(shared.host(), &place.route.lease, bucket, bytes)?;
@@ -163,9 +170,17 @@ impl<'a> Posting<'a> {
         let letter = Letter { bucket, floor, first, deadline_ms, orders };
         envelope.send(&letter);
         let (fates, sent_at) = (vec![Cell::new(None); groups.len()], shared.host().now());
-        crate::tr!(shared, "post after {after}");
         let insists_by = sent_at + deadline.saturating_sub(sent_at) / 3;
-        let posting = Posting { shared, place, letter, envelope, fates, sent_at, insists_at: insists_by.into(), insists_by };
+        let posting = Posting {
+            shared,
+            place,
+            letter,
+            envelope,
+            fates,
+            sent_at,
+            insists_at: insists_by.into(),
+            insists_by,
+        };
         posting.put_off_insisting();
         Some(posting)
     }
@@ -190,8 +205,8 @@ impl<'a> Posting<'a> {
                 join_all((0..self.fates.len()).map(|place| self.inquire(place, deadline))).await;
             }
         };
-        host.timeout(deadline.saturating_sub(host.now()), select(pin!(self.watch(&alarm)), pin!(inquiry))).await;
-        crate::tr!(self.shared, "ended {:?} after {:?}", self.fates[0].get(), host.now() - self.sent_at);
+        host.timeout(deadline.saturating_sub(host.now()), select(pin!(self.watch(&alarm)), pin!(inquiry)))
+            .await;
         self.fates.iter().map(|it| it.get().unwrap_or(Some(Err(Error::Unknown)))).collect()
     }
 
@@ -204,7 +219,8 @@ impl<'a> Posting<'a> {
         let deference = round_trip * place_in_line.ilog2() * 2;
         let (mut head, mut moved_at, mut served_at) = (None, self.sent_at, self.sent_at);
         loop {
-            let (slot, glance) = (lease.link.read(*address, SLOT_BYTES, Flush::Yes), Glance::ask(lease, *bucket));
+            let (slot, glance) =
+                (lease.link.read(*address, SLOT_BYTES, Flush::Yes), Glance::ask(lease, *bucket));
             let replies = self.envelope.ask_for_replies(&self.letter);
             if host.timeout(context.patience(), replies.clone()).await.is_none() {
                 alarm.raise();
@@ -226,12 +242,12 @@ impl<'a> Posting<'a> {
             if head.replace(slot.head).is_some_and(|last| last != slot.head) {
                 moved_at = now;
             }
-            let is_left = now - served_at > deference + round_trip * LEFT_ROUND_TRIPS && now - moved_at > round_trip * LEFT_ROUND_TRIPS;
+            let is_left = now - served_at > deference + round_trip * LEFT_ROUND_TRIPS
+                && now - moved_at > round_trip * LEFT_ROUND_TRIPS;
             let is_still = now - moved_at > deference + round_trip * STILL_ROUND_TRIPS;
             // Its server may have stopped between the commit and the replies.
             let is_overdue = summary.is_some_and(|it| it.rank().seq >= served.seq + WINDOW);
             if is_left || is_still || is_overdue {
-                crate::tr!(self.shared, "alarm {is_left} {is_still} {is_overdue}");
                 alarm.raise();
             }
             if self.insists() {
@@ -243,7 +259,8 @@ impl<'a> Posting<'a> {
     /// Returns whether each order has its fate.
     fn take_replies(&self, cell: &[u8]) -> bool {
         for (place, fate) in self.fates.iter().enumerate() {
-            if let Some(reply) = Reply::decode(self.letter.post(place), &cell[Letter::reply_offset(place)..]) {
+            if let Some(reply) = Reply::decode(self.letter.post(place), &cell[Letter::reply_offset(place)..])
+            {
                 fate.set(Some(Some(Ok(Outcome::from_layout(reply.outcome)))));
             }
         }

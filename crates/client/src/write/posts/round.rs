@@ -41,27 +41,51 @@ pub struct Round {
 
 impl Round {
     /// Goes on from the `last` round, or begins one, for a `batch` whose `state` has won its race.
-    pub fn after(last: Option<Round>, shared: &Rc<Shared>, step: &Step, batch: &Batch, state: &State) -> Option<Round> {
+    pub fn after(
+        last: Option<Round>,
+        shared: &Rc<Shared>,
+        step: &Step,
+        batch: &Batch,
+        state: &State,
+    ) -> Option<Round> {
         let posts = state.posts.as_ref().filter(|it| step.context().age_s(it.used_at_s) <= AGE_S_MAX)?;
         let mut round = last.unwrap_or_else(|| {
             let (shared, keys, bucket) = (shared.clone(), batch[0].keys.clone(), step.bucket);
             shared.hot.count_round(bucket, 1);
             let shared_sign = shared.hot.last_sign(step.context(), bucket);
-            Round { shared, bucket, board: None, spare_looks: 0, sign: shared_sign, odds_hold_until: 0, raised: None, keys, idle_states: 0, claim: None, is_claimed: false, stands_back: false }
+            Round {
+                shared,
+                bucket,
+                board: None,
+                spare_looks: 0,
+                sign: shared_sign,
+                odds_hold_until: 0,
+                raised: None,
+                keys,
+                idle_states: 0,
+                claim: None,
+                is_claimed: false,
+                stands_back: false,
+            }
         });
         let posted = || batch.iter().filter(|call| call.posted.is_some());
-        let (mut odds, puts) = (round.sign.odds, posted().filter(|call| call.needs == Needs::Nothing).count());
+        let (mut odds, puts) =
+            (round.sign.odds, posted().filter(|call| call.needs == Needs::Nothing).count());
         // New odds show in the posts of the third state from now.
         if state.rank.seq >= round.odds_hold_until {
-            odds = (odds + (puts / PUTS_ENOUGH).max(1).ilog2() as u8).saturating_sub(u8::from(puts < PUTS_ENOUGH / 2));
+            odds = (odds + (puts / PUTS_ENOUGH).max(1).ilog2() as u8)
+                .saturating_sub(u8::from(puts < PUTS_ENOUGH / 2));
             odds = odds.min(Sign::ODDS_MAX);
             round.odds_hold_until = state.rank.seq + if odds == round.sign.odds { 0 } else { 3 };
         }
         let crowd = (posted().count() + 1).ilog2() as u8;
-        (round.sign, round.spare_looks) = (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, SPARE_LOOKS);
-        round.idle_states = if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
+        (round.sign, round.spare_looks) =
+            (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, SPARE_LOOKS);
+        round.idle_states =
+            if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
         let takes_turns = || batch.iter().any(|call| !call.origin.is_postable() && call.posted.is_none());
-        round.stands_back = round.is_claimed || (shared.hot.has_rivals(step.context(), step.bucket) && takes_turns());
+        round.stands_back =
+            round.is_claimed || (shared.hot.has_rivals(step.context(), step.bucket) && takes_turns());
         // A log that this very state has opened is not committed yet.
         round.begin(step, Some(state), posts.log.since + 1 < state.rank.seq)
     }
@@ -85,7 +109,8 @@ impl Round {
         let word = sign.to_word(self.bucket, step.partition().floor.plus(0));
         let last = self.raised.take();
         // Writes that change nothing, as on a counter that has run out, are quicker as reads.
-        self.raised = (invites && self.idle_states < IDLE_STATES_MAX).then(|| Raised::renew(last, &route.lease, self.bucket, word));
+        self.raised = (invites && self.idle_states < IDLE_STATES_MAX)
+            .then(|| Raised::renew(last, &route.lease, self.bucket, word));
         self.board = Some(Board::ask(step, state)?);
         (shared.run_again)(self.bucket, self.call());
         Some(self)

@@ -81,7 +81,8 @@ impl Glance {
     #[inline]
     fn sign(&self, context: &Context, bucket: Bucket, floor: u64) -> Option<Sign> {
         let word = layout::words(self.0.peek()?.ok()?).next().filter(|&word| word != 0)?;
-        let age_s = |sign: &Sign| (context.unix_s() as u8).wrapping_sub(sign.second).cast_signed().unsigned_abs();
+        let age_s =
+            |sign: &Sign| (context.unix_s() as u8).wrapping_sub(sign.second).cast_signed().unsigned_abs();
         Sign::from_word(word, bucket, floor).filter(|sign| u32::from(age_s(sign)) <= AGE_S_MAX)
     }
 
@@ -95,7 +96,11 @@ impl Glance {
     pub fn served(&self, context: &Context, bucket: Bucket, floor: u64, summary: &Summary) -> Option<Served> {
         let sign = self.sign(context, bucket, floor).filter(|sign| !sign.is_wish && summary.read_record)?;
         let ahead = sign.seq.wrapping_sub(summary.rank().seq as u32).cast_signed();
-        (-1..=2).contains(&ahead).then(|| Served { floor, seq: summary.rank().seq + ahead.max(0) as u64, sign })
+        (-1..=2).contains(&ahead).then(|| Served {
+            floor,
+            seq: summary.rank().seq + ahead.max(0) as u64,
+            sign,
+        })
     }
 
     /// Asks whoever wins next for a log, unless another word has come since the glance.

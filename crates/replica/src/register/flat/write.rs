@@ -69,7 +69,16 @@ impl<'a> Flat<'a> {
         let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[second as usize]);
         let (asked, headers, blobs) = Default::default();
-        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs, opens_log: false })
+        Some(FlatWrite {
+            flat: self,
+            next: heard.at_rest(),
+            order,
+            summary,
+            asked,
+            headers,
+            blobs,
+            opens_log: false,
+        })
     }
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
@@ -232,11 +241,16 @@ impl<'a> FlatWrite<'_, 'a> {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
         let are_prompt = self.flat.sites.iter().all(|site| site.lease.is_prompt());
         // Only a step carries a log of posts on.
-        let Some(rank) = self.next.filter(|_| are_prompt && !self.summary.read_record) else { return Raced::Unsent };
+        let Some(rank) = self.next.filter(|_| are_prompt && !self.summary.read_record) else {
+            return Raced::Unsent;
+        };
         let author = context.host.random().max(1);
         let mut state = State { rank, author, blind, entries, ..State::default() };
         if self.opens_log {
-            state.posts = Some(Box::new(PostLog { log: Log::open(self.summary.rank().seq), used_at_s: context.unix_s() }));
+            state.posts = Some(Box::new(PostLog {
+                log: Log::open(self.summary.rank().seq),
+                used_at_s: context.unix_s(),
+            }));
         }
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
         let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
