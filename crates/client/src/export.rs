@@ -1,10 +1,14 @@
 //! An export: the pool as it was at one instant. [`protocol::cut`] has the rules, and why they are enough.
 //!
 //! [`notices`] makes the cut and keeps it alive. A [`Reader`] needs only the cut's id, so any number of servers can share
-//! the buckets. Each is read once.
+//! the buckets. Each is read once, in a [`walk`] of its partition. One that has the [`marks`] of an earlier cut reads only
+//! what has changed since.
 
+mod bulk;
 mod collections;
+pub(crate) mod marks;
 mod notices;
+pub(crate) mod walk;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -15,15 +19,17 @@ use bytes::Bytes;
 use fabric::Time;
 use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
-use layout::{Bucket, CutId, Entry, MapVersion, Role, TransactionId, ValueKind, at_cut};
+use layout::{Bucket, CutId, Entry, MapVersion, Role, TransactionId, at_cut};
+use protocol::cut::Remembrance;
 use protocol::transaction::{Decision, Effect, Verdict};
 use replica::register::Asker;
 use replica::{Retry, Step};
 
+use self::marks::Mark;
 use self::notices::Notices;
 use crate::error::Error;
 use crate::guard::Listing;
-use crate::scan::{self, Position};
+use crate::scan;
 use crate::shared::Shared;
 use crate::types::Item;
 use crate::update::Noted;
@@ -75,23 +81,23 @@ pub async fn run(
 ) -> Result<(), ExportError> {
     let read_all = async |cut| {
         for partition in 0..shared.node.geometry.partitions {
-            let mut next = Some(Position::start_of(partition));
-            while let Some(at) = next {
-                next = Reader { shared, timeout, cut }
-                    .page(at, depth, async |key, item| take(key, item))
-                    .await?;
-            }
+            let mut walk = Reader { shared, timeout, cut }.keys(partition);
+            while walk.take(depth, async |key, item| take(key, item)).await? {}
         }
         Ok(shared.node.map().version)
     };
-    at_one_instant(shared, timeout, read_all, std::future::pending()).await
+    at_one_instant(shared, timeout, || shared.host().random(), read_all, std::future::pending()).await
 }
 
 /// Makes a cut, and keeps it alive while `read` runs, which it does at most once. That returns the newest map that any of
 /// its servers has. What they have read counts only if this succeeds. It fails once `stop` ends.
+///
+/// Each try names its cut by the next of the `numbers`. What was kept for a cut may stay for minutes, and would pass for
+/// that of another with the same few bits. So whoever makes many cuts must count up from a random number.
 pub async fn at_one_instant<E: From<ExportError>>(
     shared: &Rc<Shared>,
     timeout: Duration,
+    mut numbers: impl FnMut() -> u64,
     mut read: impl AsyncFnMut(CutId) -> Result<MapVersion, E>,
     stop: impl Future<Output = ()>,
 ) -> Result<(), E> {
@@ -99,7 +105,7 @@ pub async fn at_one_instant<E: From<ExportError>>(
     let (mut cuts, mut shunned) = (0, protocol::BoxSet::EMPTY);
     loop {
         cuts += 1;
-        let notices = Notices::post(shared, timeout, shunned).await?;
+        let notices = Notices::post(shared, timeout, shunned, &mut numbers).await?;
         let mut is_made = false;
         let export = async {
             notices.make_cut().await?;
@@ -124,52 +130,58 @@ pub async fn at_one_instant<E: From<ExportError>>(
     }
 }
 
+/// What a bucket had at a cut.
+pub struct Contents {
+    /// Its place in its partition.
+    pub index: u32,
+    /// Whoever stores the items can store this with them, to go on from there in another process.
+    pub mark: Mark,
+    /// With those that were past their deadlines.
+    pub items: Vec<(Bytes, Item)>,
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    Keys,
+    /// Hidden ones too.
+    All,
+}
+
+impl Wanted {
+    fn has(self, entry: &Entry) -> bool {
+        matches!(self, Wanted::All) || !entry.is_hidden()
+    }
+}
+
+/// For a state that has the entries `now`, and had those of `then` at the cut.
+fn remembrance(cut: CutId, now: &[Entry], then: &[Entry], is_guarded: bool) -> Remembrance {
+    let has_kept = now.iter().any(|entry| entry.kept_for() == Some(cut));
+    Remembrance::of(then.iter().any(|entry| entry.effect() == Some(Effect::Replace)), has_kept, is_guarded)
+}
+
+/// One server's way to the pool as it was at a cut.
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    pub shared: &'a Rc<Shared>,
+    pub(crate) shared: &'a Rc<Shared>,
     /// For each read.
-    pub timeout: Duration,
-    pub cut: CutId,
+    pub(crate) timeout: Duration,
+    pub(crate) cut: CutId,
 }
 
 impl Reader<'_> {
-    /// Hands `take` the keys of up to `depth` buckets, and fails if that returns false. A collection comes as its
-    /// [pieces](crate::collections::pieces), one after another. Returns where the partition goes on.
-    pub async fn page(
-        self,
-        at: Position,
-        depth: usize,
-        mut take: impl AsyncFnMut(Bytes, Item) -> bool,
-    ) -> Result<Option<Position>, ExportError> {
-        let page = async |deadline| {
-            let read = async |bucket| self.bucket(bucket, deadline, |entry| !entry.is_hidden()).await;
-            scan::page_of(self.shared, Asker::Export, at.to_cursor(), depth, deadline, read).await
-        };
-        let (next, items) = self.patiently(page).await?;
-        for (name, item) in items {
-            let key = self.shared.node.geometry.key_of(name);
-            let goes_on = match item.kind {
-                ValueKind::COLLECTION => Box::pin(self.collection(key, item, &mut take)).await?,
-                _ => take(key, item).await,
-            };
-            if !goes_on {
-                return Err(ExportError::Stopped);
-            }
-        }
-        Ok(Some(Position::of_cursor(next)).filter(|next| next.bucket.index != 0))
-    }
-
     /// Some of the keys that a bucket had at the cut, with the changes of each transaction that had committed by then.
     async fn bucket(
         self,
         bucket: Bucket,
         deadline: Time,
         is_wanted: impl Fn(&Entry) -> bool,
-    ) -> Result<Vec<(Bytes, Item)>, Error> {
+    ) -> Result<Contents, Error> {
         let (node, listing) = (&self.shared.node, Listing::new(self.shared, deadline));
         let read = async |step: &Step| {
-            let (source, entries) = scan::committed_entries(step, &listing, Asker::Export).await?;
-            let mut entries = at_cut(&entries, self.cut);
+            let (source, state) = scan::committed_state(step, &listing, Asker::Export).await?;
+            let mut entries = at_cut(&state.entries, self.cut);
+            let remembrance = remembrance(self.cut, &state.entries, &entries, state.guarded);
+            let mark = Mark::of(step.map().timeline, state.rank, &entries, remembrance);
             entries.retain(|entry| is_wanted(entry));
             let those =
                 |is_wanted: fn(&Entry) -> bool| Vec::from_iter(entries.iter().copied().filter(is_wanted));
@@ -179,11 +191,11 @@ impl Reader<'_> {
                 Noted::all(&intents, &step.blobs.borrow(), |_| true).map_err(|_| replica::Fault::Damaged)?;
             let values = scan::items(self.shared, step, source, those(|it| it.role == Role::Value)).await?;
             let staged = scan::items(self.shared, step, source, those(|it| it.role == Role::Staged)).await?;
-            Ok((values, staged, intents, noted))
+            Ok((mark, values, staged, intents, noted))
         };
-        let (mut values, staged, intents, noted) = Retry::new(node, bucket, deadline).run(read).await?;
+        let (mark, mut values, staged, intents, noted) = Retry::new(node, bucket, deadline).run(read).await?;
         if intents.is_empty() {
-            return Ok(values);
+            return Ok(Contents { index: bucket.index, mark, items: values });
         }
         let if_applied = async |Noted { id, note, .. }: &Noted| {
             let decision = self.decision(*id, note.keys.first().ok_or(Error::Corrupt)?, deadline).await?;
@@ -195,7 +207,7 @@ impl Reader<'_> {
         let is_replaced = |(key, _): &(Bytes, Item)| replaced.contains(&node.geometry.fingerprint(key).0);
         values.retain(|it| !is_replaced(it));
         values.extend(staged.into_iter().filter(is_replaced));
-        Ok(values)
+        Ok(Contents { index: bucket.index, mark, items: values })
     }
 
     /// A transaction's decision at the cut. Each of its intents asks anew, and must be told the same.

@@ -55,6 +55,7 @@ pub use crate::patience::caller::Delivery;
 pub use crate::patience::parting::Close;
 #[cfg(fuzzing)]
 pub use crate::pubsub::mesh::garbage::hear_garbage;
+pub use crate::resp::glob::Glob;
 pub use commands::replay;
 pub use stats::metrics;
 

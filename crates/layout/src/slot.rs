@@ -249,6 +249,18 @@ impl Slot {
         })
     }
 
+    /// The rank that the slot states, with no checksum verified. Only good to compare with one that is known: a summary that was
+    /// made for another head gives noise.
+    #[inline]
+    pub fn stated_rank(&self) -> Option<Rank> {
+        let fields = self.summary[0] ^ self.head;
+        match Head::is_folded(self.head) {
+            true => Some(Head::folded_rank(self.head)),
+            // A pledge has no fields.
+            false => (fields != 0).then(|| SUMMARY_RANK.unpack(fields >> FLAG_BITS)),
+        }
+    }
+
     /// The rank, if all four words were made for this bucket. Noise passes for a folded head alone once in 2^27.
     pub fn whole_rank(&self, geometry: &Geometry, bucket: Bucket) -> Option<Rank> {
         (self.tied_head(geometry, bucket) == self.head)

@@ -37,8 +37,18 @@
 //! **On a box that has had no grace, such a write may even be yet to land.** So the closing begins only if each box that
 //! was sent the notice has finished its grace. If those are not all boxes, the notice says that the cut is **partial**.
 //! A call then also ends any view that a replica without the notice [may lead](Heard::may_be_led_by), though it has heard it.
+//!
+//! # The difference between two cuts
+//!
+//! A reader may pass over a bucket whose committed state is the very one that it has read for an earlier cut. That state is
+//! older than this cut's announcement, so it has kept nothing for it, and a read would give its entries again. What is left
+//! is whether those were all that the first read went by: see [`Remembrance`].
+//!
+//! A rank names a state only within one [timeline](crate::Timeline), so a restore, a fork or a salvage has every bucket read
+//! again. And a bucket stands for the same keys only within one level, so after a doubling its partition is copied anew.
 
 use crate::agreement::Heard;
+use crate::group::Group;
 use crate::rank::Rank;
 use crate::replica::ReplicaSet;
 use crate::voters::BoxSet;
@@ -70,6 +80,40 @@ pub fn side(shown: impl IntoIterator<Item = Phase>) -> Option<Side> {
         None | Some(Phase::Announced) => Some(Side::Before),
         Some(Phase::Closing) => None,
         Some(Phase::Made) => Some(Side::After),
+    }
+}
+
+/// How much of a bucket that it has read for one cut a reader may rely on at the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remembrance {
+    /// While the bucket is in this state, it has the same keys.
+    State,
+    /// It must read the bucket again, which has the same keys if it has the same entries.
+    Entries,
+    /// The keys may change though the bucket does not.
+    Nothing,
+}
+
+impl Remembrance {
+    /// An intent counts by a decision in another bucket. A state that has kept something is no longer what the cut has seen.
+    /// And a write from before the next cut may be on its way to a guarded one, so its reader must make that lose.
+    pub fn of(had_intent: bool, has_kept: bool, is_guarded: bool) -> Remembrance {
+        match (had_intent, has_kept || is_guarded) {
+            (true, _) => Remembrance::Nothing,
+            (false, true) => Remembrance::Entries,
+            (false, false) => Remembrance::State,
+        }
+    }
+}
+
+impl Group {
+    /// The rank that all three replicas show, if they are the whole group. A state at that rank which has once been read as
+    /// committed is then still the latest, for any later one would be on two of them.
+    #[inline]
+    pub fn unanimous(self, shown: impl IntoIterator<Item = Option<Rank>>) -> Option<Rank> {
+        let mut shown = shown.into_iter();
+        let [first, second, third] = [shown.next()??, shown.next()??, shown.next()??];
+        (self.is_whole() && first == second && second == third).then_some(first)
     }
 }
 

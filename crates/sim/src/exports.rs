@@ -8,6 +8,7 @@ use futures::future::select;
 use history::{Item, Outcome, Reply};
 
 use crate::demands::Demand;
+use crate::differences::Duplicate;
 use crate::kinds::Fault;
 use crate::machine::World;
 use crate::recipe::{Recipe, ms};
@@ -16,12 +17,14 @@ use crate::workload::{Caller, Operation, Workload, stamp_ns};
 
 /// One seed in so many has a second storm, with exports.
 pub const ONE_IN: u64 = 8;
+/// So have the seeds that leave this remainder, and their exports go by differences.
+pub const BY_DIFFERENCES: u64 = 5;
 
 /// Its few keys are one group, and have no deadlines, for an export shows expired keys too. Servers die, and boxes are late.
-pub fn draw_recipe(world: &World, waived: &[Demand]) -> Recipe {
+pub fn draw_recipe(world: &World, waived: &[Demand], by_differences: bool) -> Recipe {
     use Operation::*;
     let dice = &world.dice;
-    let mut recipe = Recipe { exports: true, waived: waived.to_vec(), ..Recipe::draw(dice) };
+    let mut recipe = Recipe { exports: true, by_differences, waived: waived.to_vec(), ..Recipe::draw(dice) };
     let mix = &mut recipe.mix;
     (mix.keys_per_tag, mix.tags_per_group) = (1, dice.within(2..=4));
     (mix.keys, mix.value_bytes_max, mix.expiring_one_in, mix.abandoned_one_in) =
@@ -42,6 +45,7 @@ pub async fn keep_exporting(
     world: &World,
     workload: &Workload,
     caller: &Caller,
+    mut duplicate: Option<Duplicate>,
     goes_on: impl Fn() -> bool,
     has_turn: impl Fn() -> bool,
     count: impl Fn(),
@@ -53,7 +57,7 @@ pub async fn keep_exporting(
     };
     let exports = async {
         loop {
-            if has_turn() && export(world, workload, caller).await {
+            if has_turn() && export(world, workload, caller, duplicate.as_mut()).await {
                 count();
             }
             world.sleep(ms(1) + world.dice.up_to(ms(150))).await;
@@ -63,13 +67,25 @@ pub async fn keep_exporting(
 }
 
 /// Returns whether it has succeeded.
-async fn export(world: &World, workload: &Workload, caller: &Caller) -> bool {
+async fn export(
+    world: &World,
+    workload: &Workload,
+    caller: &Caller,
+    duplicate: Option<&mut Duplicate>,
+) -> bool {
     let (began, mut contents) = (world.now(), BTreeMap::new());
-    let take = |name, item: client::Item| {
+    let mut take = |name, item: client::Item| {
         assert!(contents.insert(name, item.value).is_none(), "an export has a key twice");
         true
     };
-    if caller.server.export(world.dice.pick(&[1, 8]), take).await.is_err() {
+    let (server, depth) = (&caller.server, world.dice.pick(&[1, 8]));
+    let outcome = match duplicate {
+        Some(duplicate) => duplicate.catch_up(server, depth, async |_| true).await.map(|_| {
+            duplicate.contents().into_iter().for_each(|(name, item)| _ = take(name, item));
+        }),
+        None => server.export(depth, take).await,
+    };
+    if outcome.is_err() {
         return false;
     }
     let request = workload.mix.audit(0);

@@ -43,7 +43,7 @@ pub fn draw_pool(seed: u64, traced: bool) -> Rc<Pool> {
 
 /// Each export is judged as one read of all keys, so they are few.
 fn with_exports(world: &World, keys: usize) -> Recipe {
-    let mut recipe = exports::draw_recipe(world, &[]);
+    let mut recipe = exports::draw_recipe(world, &[], false);
     (recipe.mix.keys, recipe.mix.keys_per_tag, recipe.mix.tags_per_group) = (keys, keys, 1);
     recipe
 }

@@ -253,7 +253,9 @@ impl Pool {
         };
         let is_oldest = || self.with_role(Role::Server).first().is_some_and(|it| it.id == caller.id);
         let (goes_on, count) = (|| self.recipe.exports && self.calling.get(), || self.count("exports", 1));
-        let exports = keep_exporting(&self.world, &self.workload, &caller, goes_on, is_oldest, count);
+        let duplicate = self.recipe.by_differences.then(Default::default);
+        let exports =
+            keep_exporting(&self.world, &self.workload, &caller, duplicate, goes_on, is_oldest, count);
         let glances = self.workload.keep_glancing(&caller, || !(self.recipe.scans && self.calling.get()));
         futures::join!(futures::future::join_all(callers), scans, glances, exports);
     }

@@ -85,6 +85,8 @@ pub struct Recipe {
     /// Servers also scan, and ask for watermarks.
     pub scans: bool,
     pub exports: bool,
+    /// Each export takes only what has changed since its server's last one.
+    pub by_differences: bool,
     pub ends_in_siege: bool,
     pub fills_up: bool,
     /// The storm meets a pool that is as full as it may be, with values that have changed size.
@@ -260,6 +262,7 @@ impl Recipe {
             machine: None,
             scans: false,
             exports: false,
+            by_differences: false,
             ends_in_siege: false,
             fills_up: false,
             has_ballast: false,

@@ -493,27 +493,22 @@ impl Server {
     }
 
     /// The frame of an export that many servers share. While `read` runs, they can read the pool as it was at the cut, by
-    /// [`Server::page_at`]. It returns the newest of their maps. What they have read counts only if this succeeds.
+    /// [`Server::reader_at`]. It returns the newest of their maps. What they have read counts only if this succeeds.
     /// It fails once `stop` ends, and unlike one that is dropped, it first tells the pool.
     #[doc(hidden)]
     pub async fn at_one_instant<E: From<ExportError>>(
         &self,
+        numbers: impl FnMut() -> u64,
         read: impl AsyncFnMut(layout::CutId) -> Result<layout::MapVersion, E>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), E> {
-        export::at_one_instant(&self.shared, self.timeout, read, stop).await
+        export::at_one_instant(&self.shared, self.timeout, numbers, read, stop).await
     }
 
-    /// Hands `take` the keys that up to `depth` buckets had at `cut`, and returns where their partition goes on.
+    /// For the buckets as they were at `cut`.
     #[doc(hidden)]
-    pub async fn page_at(
-        &self,
-        cut: layout::CutId,
-        at: scan::Position,
-        depth: usize,
-        take: impl AsyncFnMut(Bytes, Item) -> bool,
-    ) -> Result<Option<scan::Position>, ExportError> {
-        export::Reader { shared: &self.shared, timeout: self.timeout, cut }.page(at, depth, take).await
+    pub fn reader_at(&self, cut: layout::CutId) -> export::Reader<'_> {
+        export::Reader { shared: &self.shared, timeout: self.timeout, cut }
     }
 
     /// A scan with values, for the project's own tests. It shows expired keys too, and versions as they are stored.

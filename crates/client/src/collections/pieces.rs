@@ -6,6 +6,7 @@
 //! word    length 4, little-endian | bytes
 //! ```
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -69,11 +70,25 @@ impl Cutter {
 
 /// The pieces of a collection that has been put together in memory, and so has no nodes.
 pub fn pieces_of(root: &tree::Root) -> Vec<Bytes> {
-    let (mut cutter, nodes) = (Cutter::new(root.header()), foldhash::HashMap::default());
-    let full = root.walk(&nodes, 0..root.len(), true, |key, value| cutter.add(key, value));
-    let mut pieces = Vec::from_iter(full.filter_map(|piece| piece.expect("the root has no nodes")));
-    pieces.push(cutter.finish());
-    pieces
+    let pieces = pieces_from(root, foldhash::HashMap::default());
+    pieces.map(|piece| piece.expect("the root has no nodes")).collect()
+}
+
+/// The same for any root, from a source that lacks none of its nodes. An error is the last item.
+pub fn pieces_from(
+    root: impl Borrow<tree::Root>,
+    nodes: impl tree::Source,
+) -> impl Iterator<Item = Result<Bytes, Error>> {
+    let (mut cutter, mut next) = (Some(Cutter::new(root.borrow().header())), 0);
+    std::iter::from_fn(move || {
+        let (root, mut open) = (root.borrow(), cutter.take()?);
+        let full = root.walk(&nodes, next..root.len(), true, |key, value| open.add(key, value));
+        let full = full.inspect(|_| next += 1).find_map(Result::transpose);
+        match full {
+            None => Some(Ok(open.finish())),
+            Some(piece) => Some(piece.inspect(|_| cutter = Some(open)).map_err(|_| Error::Corrupt)),
+        }
+    })
 }
 
 /// The reverse of [`pieces_of`].

@@ -49,8 +49,11 @@ impl Shelf for Reader<'_> {
         loop {
             let (bucket, fingerprint) = home();
             let is_wanted = |entry: &Entry| entry.is_hidden() && entry.fingerprint == fingerprint;
-            let found =
-                self.patiently(async |deadline| self.bucket(bucket, deadline, is_wanted).await).await?.pop();
+            let found = self
+                .patiently(async |deadline| self.bucket(bucket, deadline, is_wanted).await)
+                .await?
+                .items
+                .pop();
             if found.is_some() || home().0 == bucket {
                 return Ok(found.map(|(_, item)| item.value));
             }

@@ -20,6 +20,7 @@ use crate::shared::Shared;
 
 /// A notice beats this often in the time after which nodes take its export for dead.
 const BEATS: u32 = 32;
+const RIVAL_LOOKS: u32 = 32;
 
 /// A box on which the cut was announced.
 struct Post {
@@ -108,12 +109,15 @@ async fn has_rival(shared: &Shared) -> bool {
         let notice = Notice(link.read(address(link), 8, Flush::No).word().await.ok()?);
         notice.cut().map(|_| notice)
     };
-    let before = on_all(shared, read).await;
-    if before.is_empty() {
-        return false;
+    let (host, limit) = (shared.host(), shared.context().timing.step_limit);
+    let (before, began) = (on_all(shared, read).await, host.now());
+    let mut now = before.clone();
+    // One that copies a few changes is soon done, and is waited for.
+    while !now.is_empty() && host.now() - began < limit {
+        host.sleep(limit / RIVAL_LOOKS).await;
+        now = on_all(shared, read).await;
     }
-    shared.host().sleep(shared.context().timing.step_limit).await;
-    on_all(shared, read).await.iter().any(|now| !before.contains(now))
+    now.iter().any(|notice| !before.contains(notice))
 }
 
 impl<'a> Notices<'a> {
@@ -122,6 +126,7 @@ impl<'a> Notices<'a> {
         shared: &'a Rc<Shared>,
         timeout: Duration,
         shunned: BoxSet,
+        number: impl FnOnce() -> u64,
     ) -> Result<Notices<'a>, ExportError> {
         if has_rival(shared).await {
             return Err(ExportError::Rival);
@@ -130,7 +135,7 @@ impl<'a> Notices<'a> {
         let (map, addressees) = (shared.node.map(), in_reach(shared).minus(shunned));
         let is_distant = shared.context().round_trip.get() > HOLD_MIN / 4;
         let kind = CutKind { is_partial: leaves_out_a_box(&map, addressees), is_distant };
-        let cut = CutId::new(shared.host().random(), kind);
+        let cut = CutId::new(number(), kind);
         let notice = Notice::announcing(cut);
         let write =
             async |link: &Link| link.write(address(link), &notice.0.to_le_bytes(), Flush::No).await.ok();

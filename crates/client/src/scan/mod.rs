@@ -12,10 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{Bucket, Entry, LEVEL_MAX, PartitionId, Role, Summary};
+use layout::{Bucket, Entry, LEVEL_MAX, PartitionId, Role, State, Summary};
 use protocol::Replica;
-use replica::register::Asker;
-use replica::{Fault, PoolTime, Retry, Step, register};
+use replica::register::{Asker, Committed};
+use replica::{Fault, PoolTime, Retry, Slots, Step, register};
 
 use crate::error::Error;
 use crate::guard::Listing;
@@ -25,7 +25,7 @@ use crate::shared::Shared;
 use crate::types::Item;
 use crate::update::{MOVED, Noted, assemble};
 
-const SLOTS_PER_PAGE_MAX: u32 = 8192;
+pub(crate) const SLOTS_PER_PAGE_MAX: u32 = 8192;
 const BUCKETS_PER_PAGE_MAX: usize = 512;
 /// A key is stored with the first part of its value, so listing it fetches both. Each byte fetched weighs one.
 const PAGE_WEIGHT_MAX: usize = 16 << 20;
@@ -164,13 +164,7 @@ async fn occupied(step: &Step, asker: Asker, count: u32) -> Result<Vec<Bucket>, 
     }
     let bucket = |offset| Bucket { index: step.bucket.index + offset, ..step.bucket };
     let is_empty = |offset| {
-        let Some(heard) = slots.heard(step, offset) else { return false };
-        let evidence = || step.evidence(slots.notes(step, offset, &heard));
-        let Some((latest, _)) =
-            register::known_committed(step.era(), bucket(offset), &heard, evidence, asker)
-        else {
-            return false;
-        };
+        let Some((latest, _)) = surveyed(step, &slots, offset, asker) else { return false };
         let summaries =
             slots.at(offset).filter_map(|(_, slot)| slot.summary(step.geometry(), bucket(offset)));
         let may_be_unborn = step.map().parent(bucket(offset)).is_some();
@@ -179,6 +173,15 @@ async fn occupied(step: &Step, asker: Asker, count: u32) -> Result<Vec<Bucket>, 
         !may_be_unborn && summaries.filter(|summary| summary.rank() == latest.rank()).all(is_bare)
     };
     Ok((0..count).filter(|&offset| !is_empty(offset)).map(bucket).collect())
+}
+
+/// The state that a read would answer from, and a replica that holds it, if the slots at `offset` show that by themselves.
+#[inline]
+pub fn surveyed(step: &Step, slots: &Slots, offset: u32, asker: Asker) -> Option<(Committed, Replica)> {
+    let (heard, bucket) =
+        (slots.heard(step, offset)?, Bucket { index: step.bucket.index + offset, ..step.bucket });
+    let evidence = || step.evidence(slots.notes(step, offset, &heard));
+    register::known_committed(step.era(), bucket, &heard, evidence, asker)
 }
 
 /// What `list` makes of a bucket's values, as they were at one instant.
@@ -310,12 +313,20 @@ pub async fn committed_entries(
     listing: &Listing,
     asker: Asker,
 ) -> Result<(Replica, Vec<Entry>), Fault> {
-    let (committed, state) = listing.reach(step).await?;
+    let (source, state) = committed_state(step, listing, asker).await?;
+    Ok((source, state.entries.into_vec()))
+}
+
+/// The same, with the rest of the state.
+pub async fn committed_state(
+    step: &Step,
+    listing: &Listing,
+    asker: Asker,
+) -> Result<(Replica, State), Fault> {
+    let (committed, mut state) = listing.reach(step).await?;
     committed.confirm_for(step, asker).await?;
-    Ok((
-        step.source_of(state.rank),
-        state.entries.into_iter().filter(|entry| step.is_home_of(entry)).collect(),
-    ))
+    state.entries.retain(|entry| step.is_home_of(entry));
+    Ok((step.source_of(state.rank), state))
 }
 
 fn key_of(step: &Step, entry: &Entry) -> Option<Bytes> {

@@ -9,8 +9,8 @@ pub struct Args {
     pub pool: PoolPath,
     #[command(flatten)]
     threads: Threads,
-    /// Calls in flight, on all threads together. Lower it to leave more of the pool to its users [default: 128 or 256 for
-    /// each thread, and an export rests for half of the time while others write]
+    /// Calls in flight, on all threads together. Lower it to leave more of the pool to its users [default: 256 or 512 for
+    /// each thread, and an export or a backup rests for half of the time while others write]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub(super) depth: Option<u16>,
 }

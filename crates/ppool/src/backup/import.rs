@@ -1,6 +1,7 @@
 //! `import`. Once the file is known to fit, one thread reads it, and hands its keys to the others by partition.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,8 +17,10 @@ use layout::HashSlot;
 use super::args::Args;
 use super::calls::{Batch, CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX, Gathering, call_for_each};
 use super::checkpoint::Checkpoint;
+use super::choice::{self, Choice};
 use super::collections::import_large;
 use super::file::Entry;
+use super::series::Moment;
 use super::source::Source;
 use super::store::{Manner, store};
 use super::survey;
@@ -33,7 +36,19 @@ const SAVE_EVERY: Duration = Duration::from_millis(250);
 pub struct ImportArgs {
     #[command(flatten)]
     args: Args,
+    /// An export, a Redis snapshot, or a directory that `ppool backup` has written to
     file: PathBuf,
+    /// Of a directory, take the last backup that is no later than this: seconds since 1970, or like 2027-01-10T08:30:00Z
+    /// [default: the latest]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
+    /// Take only the keys that match this pattern, as for SCAN. It may be given several times
+    #[arg(long = "match", value_name = "PATTERN")]
+    patterns: Vec<OsString>,
+    /// Afterwards delete the pool's keys that match, and that the file lacks
+    // Off, as it deletes. Turn it on to put the matching keys back just as they were, without those that have come since.
+    #[arg(long, requires = "patterns")]
+    delete_others: bool,
     /// Import a Redis snapshot without the keys that a pool cannot hold, such as the values of modules. Each of those is named
     #[arg(long)]
     leave_out_unfit: bool,
@@ -44,15 +59,24 @@ pub struct ImportArgs {
     resume: bool,
 }
 
-pub fn import(ImportArgs { args, file, leave_out_unfit, resume }: ImportArgs) -> Result<()> {
-    let mut source = Source::open(&file)?;
+pub fn import(flags: ImportArgs) -> Result<()> {
+    let ImportArgs { args, file, at, patterns, delete_others, leave_out_unfit, resume } = flags;
+    let mut source = Source::open(&file, at)?;
+    (source.choice, source.replaces_with_expired) = (Choice::of(&patterns)?, delete_others);
+    source.moment().map_or(Ok(()), |moment| say!("restoring the backup of {moment}"))?;
     let (count, checkpoint, skipped) = args.pool.with_server(async |server| {
         let count = survey::name_unfit_keys(&mut source, leave_out_unfit)?;
         let checkpoint = Checkpoint::of(&server, &file, &source, count)?;
         let skipped = if resume { Some(checkpoint.load(&server, &source).await?) } else { None };
         Ok((count, checkpoint, skipped))
     })?;
-    load(&args, &source, count, Some(checkpoint), skipped, None)
+    load(&args, &source, count, Some(checkpoint), skipped, None)?;
+    if delete_others {
+        let kept = choice::names(source.entries()?)?;
+        let deleted = args.pool.with_server(async |server| source.choice.delete_others(&server, &kept).await);
+        say!("deleted {} other keys", deleted.context("not all other keys were deleted; run it again")?)?;
+    }
+    Ok(())
 }
 
 /// Stores the `count` keys of a file, but for the first few if it has `resumed` after them.

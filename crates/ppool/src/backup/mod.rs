@@ -1,15 +1,19 @@
-//! `export` and `import`.
+//! `export`, `backup` and `import`.
 
 mod args;
 pub mod calls;
 mod checkpoint;
+mod choice;
 mod collections;
 mod export;
 mod file;
 mod import;
 mod output;
 mod partial;
+mod pass;
 mod redis_snapshot;
+mod rounds;
+mod series;
 mod source;
 mod store;
 mod survey;
@@ -20,6 +24,7 @@ pub use self::export::{ExportArgs, export};
 pub use self::file::Entry;
 pub use self::import::{ImportArgs, import, load};
 pub use self::redis_snapshot::{reader, records};
+pub use self::series::{BackupArgs, ListArgs, PruneArgs, backup, list, prune};
 pub use self::source::Source;
 pub use self::store::{Manner, store};
 pub use self::survey::{await_level, keeping_room, lift_limit, name_unfit_keys};

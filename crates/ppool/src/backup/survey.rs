@@ -112,6 +112,9 @@ pub fn name_unfit_keys(source: &mut Source, may_leave_out: bool) -> Result<u64> 
     let counts = RefCell::new(BTreeMap::<&str, u64>::new());
     let unsaid = std::cell::Cell::new(None);
     let leave = |key: &[u8], kind| {
+        if !source.choice.has(key) {
+            return;
+        }
         if let Err(error) = say!("cannot take \"{}\" ({kind})", key.escape_ascii()) {
             unsaid.set(Some(error));
         }

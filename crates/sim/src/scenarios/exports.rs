@@ -1,5 +1,6 @@
 //! Exports, each of which must be the pool at one instant of its run.
 
+mod differences;
 mod hardships;
 mod open_writes;
 mod traffic;

@@ -1,9 +1,11 @@
 //! Moving keys between a pool and a real Redis or Valkey.
 
+mod backups;
 mod follow;
 mod follow_endings;
 mod follow_sources;
 mod follower;
+mod sale;
 mod snapshots;
 
 use std::collections::BTreeMap;

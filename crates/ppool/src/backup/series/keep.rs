@@ -1,0 +1,224 @@
+//! `backup`. It has a mark for each bucket, which says how the last point has it, and adds the buckets that differ.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use client::ValueKind;
+use client::internal::{Marks, Page};
+use indicatif::HumanBytes;
+use tokio::sync::Mutex;
+
+use super::chain::Chain;
+use super::directory::{Directory, Point};
+use super::format::{Draft, Footer, Heading, Origin, Writer};
+use super::prune::give_up_before;
+use super::time::{Moment, parse_age};
+use crate::backup::args::Args;
+use crate::backup::partial::Partial;
+use crate::backup::pass::{Cutter, Hand, repeating};
+use crate::backup::rounds::{Lasting, Rounds, parse_interval};
+use crate::job::Job;
+use crate::say::say;
+use crate::stop::Stop;
+
+/// Looking through the directory may take one part in so many of the time.
+const LOOKING_SHARE: u32 = 100;
+/// A prune writes a full backup, so it waits until it gives up this part of the time that is kept.
+const PRUNED_SHARE: u32 = 4;
+const PRUNE_AFTER_FAILURE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    args: Args,
+    /// Where the backups are kept. It is made if need be
+    directory: PathBuf,
+    /// Go on until told to stop, and begin a backup so often [default: make one, and end]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_interval)]
+    every: Option<Duration>,
+    /// Prune the backups that are older than this, like 12h or 7d [default: keep all]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
+    keep: Option<Duration>,
+    /// Serve Prometheus metrics here. A bare port means loopback
+    // As meta's --metrics. It gains an alert for backups that have stopped.
+    #[arg(long, value_name = "ADDRESS", requires = "every", value_parser = gateway::metrics::parse_address)]
+    metrics: Option<SocketAddr>,
+}
+
+pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) -> Result<()> {
+    let (directory, rounds) = (Directory::at(&directory)?, Rounds::new("backup", metrics)?);
+    let origin = args.pool.with_server(async |server| Ok(Origin::of(&server)))?;
+    let _claim = directory.claim()?;
+    let mut keeper = Keeper::resume(&directory, origin)?;
+    let stop = Stop::on_signals()?;
+    let (cutter, mut pruner) = (Cutter::new(&args, &stop), None::<JoinHandle<()>>);
+    let Some(every) = every else {
+        say!("{}", repeating(|| keeper.add_point(&cutter))?)?;
+        return keeper
+            .due_prune(keep)
+            .map_or(Ok(()), |before| say!("{}", give_up_before(&directory, before)?));
+    };
+    rounds.run(every, &stop, || {
+        // It comes first, for it may be what makes room.
+        if pruner.as_ref().is_none_or(JoinHandle::is_finished) {
+            pruner = keeper.due_prune(keep).map(|before| prune_aside(directory.clone(), before));
+        }
+        tracing::info!("{}", keeper.add_point(&cutter)?);
+        Ok(())
+    })
+}
+
+fn prune_aside(directory: Directory, before: Moment) -> JoinHandle<()> {
+    thread::spawn(move || match give_up_before(&directory, before) {
+        Ok(said) => tracing::info!("{said}"),
+        Err(error) => {
+            tracing::error!("cannot prune, and will try again: {error:#}");
+            thread::sleep(PRUNE_AFTER_FAILURE);
+        }
+    })
+}
+
+struct Keeper<'a> {
+    directory: &'a Directory,
+    origin: Origin,
+    /// For each partition.
+    marks: Vec<Mutex<Marks>>,
+    /// The point that they are of, and its id.
+    last: Option<(Point, u64)>,
+    next_number: u64,
+    next_look: Instant,
+}
+
+impl<'a> Keeper<'a> {
+    /// Goes on from the directory's last point, if all of that can be read.
+    fn resume(directory: &'a Directory, origin: Origin) -> Result<Keeper<'a>> {
+        let mut keeper = Keeper {
+            directory,
+            origin,
+            marks: Vec::new(),
+            last: None,
+            next_number: 1,
+            next_look: Instant::now(),
+        };
+        keeper.forget();
+        let hold = directory.hold()?;
+        let points = directory.points(&hold)?;
+        let Some(last) = points.last_by(None) else { return Ok(keeper) };
+        ensure!(
+            points
+                .0
+                .iter()
+                .rev()
+                .find_map(|&it| directory.open(it).ok())
+                .is_none_or(|it| it.footer.origin == origin),
+            "{directory} has the backups of another pool; name another directory"
+        );
+        keeper.next_number = last.number + 1;
+        match Chain::to(directory, &points, last).and_then(|chain| Ok((marks_of(&chain)?, chain.footer.id))) {
+            Ok((marks, id)) => (keeper.marks, keeper.last) = (marks, Some((last, id))),
+            Err(error) => tracing::error!("the next backup will be a full one: {error:#}"),
+        }
+        Ok(keeper)
+    }
+
+    fn forget(&mut self) {
+        (self.marks, self.last) = ((0..self.origin.partitions).map(|_| Mutex::default()).collect(), None);
+    }
+
+    /// A difference would be of no use if somebody has deleted a file that it rests on.
+    fn look_for_gaps(&mut self) -> Result<()> {
+        let began = Instant::now();
+        let Some((last, _)) = self.last.filter(|_| began >= self.next_look) else { return Ok(()) };
+        let points = self.directory.points(&self.directory.hold()?)?;
+        let found = points.last_by(None).filter(|it| it.number == last.number).ok_or(last.number);
+        if let Err(number) = found.and_then(|last| points.lineage(last)) {
+            tracing::error!(
+                "backup number {number} is gone from {}, so the next will be a full one",
+                self.directory
+            );
+            self.forget();
+        }
+        self.next_look = began + began.elapsed() * LOOKING_SHARE;
+        Ok(())
+    }
+
+    /// It goes by the time of the last point, so that backups which have stopped are not pruned away.
+    fn due_prune(&self, keep: Option<Duration>) -> Option<Moment> {
+        let ((last, _), keep) = self.last.zip(keep)?;
+        let points = self.directory.points(&self.directory.hold().ok()?).ok()?;
+        let is_worth_it = points.0.get(1)?.moment <= last.moment.before(keep + keep / PRUNED_SHARE);
+        is_worth_it.then(|| last.moment.before(keep))
+    }
+
+    /// Returns what to tell the operator.
+    fn add_point(&mut self, cutter: &Cutter) -> Result<String> {
+        let began = Instant::now();
+        self.look_for_gaps()?;
+        let (directory, origin, marks) = (self.directory, self.origin, &self.marks);
+        let cannot_write = || format!("cannot write to {directory}");
+        let (partial, job) = (
+            Partial::create(&directory.any_path()).with_context(cannot_write)?,
+            Job::new("backing up", None),
+        );
+        let writer = Writer::new(&partial.file)?;
+        let read = async |hand: Hand| {
+            let is_same_pool = Origin::of(hand.server) == origin;
+            ensure!(
+                is_same_pool,
+                Lasting(format!("the pool has been made anew; name another directory than {directory}"))
+            );
+            while let Some(partition) = hand.next_partition() {
+                let mut is_first = true;
+                let write = |Page { level, is_from_nothing, buckets }| {
+                    let mut draft = Draft::new(Heading { partition, level, is_from_nothing });
+                    buckets.iter().for_each(|bucket| draft.add(bucket));
+                    let items = buckets.iter().flat_map(|bucket| &bucket.items);
+                    job.count(items.filter(|(_, item)| item.kind != ValueKind::HIDDEN).count() as u64);
+                    let says_something =
+                        (std::mem::take(&mut is_first) && is_from_nothing) || !buckets.is_empty();
+                    if says_something { writer.append(draft).with_context(cannot_write) } else { Ok(()) }
+                };
+                hand.changes(partition, &marks[partition as usize], write).await?;
+            }
+            Ok(())
+        };
+        let moment = Moment(cutter.pass(&job, read)?);
+
+        let (id, parent) = (rand::random::<u64>().max(1), self.last.map(|(_, id)| id));
+        let point = Point { number: self.next_number, is_difference: parent.is_some(), moment };
+        let path = directory.path(point);
+        writer.finish(Footer { origin, id, parent, moment }).with_context(cannot_write)?;
+        let bytes = HumanBytes(partial.file.metadata()?.len());
+        // It may have its name, and only the directory's sync have failed.
+        partial.finish(&path).inspect_err(|_| _ = std::fs::remove_file(&path)).with_context(cannot_write)?;
+        self.marks.iter_mut().for_each(|marks| marks.get_mut().confirm());
+        (self.last, self.next_number) = (Some((point, id)), point.number + 1);
+        let kind = if point.is_difference { "a difference" } else { "a full backup" };
+        Ok(format!(
+            "backed up {moment}: {kind} with {} keys, of {bytes}, in {:.2} s",
+            job.keys_done(),
+            began.elapsed().as_secs_f64()
+        ))
+    }
+}
+
+fn marks_of(chain: &Chain) -> Result<Vec<Mutex<Marks>>> {
+    let (origin, job) = (chain.footer.origin, Job::new("reading the last backup", None));
+    tracing::info!("reading the last backup, of {}", HumanBytes(chain.bytes()));
+    let read = |_| {
+        let mut all = Vec::from_iter((0..origin.partitions).map(|_| None));
+        for live in chain.blocks() {
+            let live = live?;
+            let (level, count) = (live.heading.level, origin.buckets_at(live.heading.level)?);
+            let marks =
+                all[live.heading.partition as usize].get_or_insert_with(|| Marks::of_empty(level, count));
+            live.buckets.iter().for_each(|bucket| marks.restore(bucket.index, bucket.mark));
+            job.count(live.buckets.into_iter().map(|it| it.items().count() as u64).sum());
+        }
+        Ok(Vec::from_iter(all.into_iter().map(|marks| Mutex::new(marks.unwrap_or_default()))))
+    };
+    Ok(job.run(1, None, read)?.pop().expect("there is a thread"))
+}
