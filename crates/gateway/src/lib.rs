@@ -11,6 +11,8 @@
 //! | `store` | Every call to the pool, with its deadline and the memory that it takes. |
 //! | `presence`, `claim`, `worker`, `shared`, `helpers`, `args` | What the connections of one thread share, and what all threads do. |
 //! | `users` | Who may log in, and what each may do. |
+//! | `functions` | The pool's libraries of Lua functions. |
+//! | `tracker` | Which keys clients have cached, and when those change. |
 //! | `setting` | A gateway's copy of what the pool keeps for all gateways. |
 //! | `draft` | The keys as a command sees and changes them. |
 //! | `patience` | Whether a client still waits for its replies. |
@@ -29,6 +31,7 @@ mod commands;
 mod connection;
 mod draft;
 mod execute;
+mod functions;
 mod helpers;
 mod limits;
 mod listen;
@@ -42,6 +45,7 @@ mod shared;
 mod stats;
 mod store;
 mod threads;
+mod tracker;
 mod users;
 mod worker;
 

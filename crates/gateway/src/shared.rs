@@ -8,15 +8,18 @@ use client::internal::Share;
 
 use crate::args::Order;
 use crate::cluster::Cluster;
+use crate::functions::Libraries;
 use crate::helpers::Helpers;
 use crate::limits::backlog::BacklogMemory;
 use crate::limits::door::Door;
 use crate::limits::guesses::Guesses;
 use crate::pubsub::mesh::Mesh;
+use crate::setting::Setting;
 use crate::stats::activity::Activity;
 use crate::stats::meters::Meters;
 use crate::threads::demand::Demand;
 use crate::threads::homes::Homes;
+use crate::tracker::Tracker;
 use crate::users::Users;
 
 /// Enough for any command on one or two keys.
@@ -61,6 +64,8 @@ impl ThreadMemory {
 
 pub struct Shared {
     pub users: Users,
+    pub functions: Setting<Libraries>,
+    pub tracker: Tracker,
     pub guesses: Guesses,
     pub allow_flush: bool,
     pub is_patient: bool,

@@ -14,7 +14,7 @@ use crate::membership::WITNESS_ADVICE;
 use crate::options::PoolPath;
 use crate::traffic::Traffic;
 
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+pub const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// Each takes 32 bytes from each of three boxes.
 const BUCKETS_COMPARED_MAX: u64 = 1 << 20;
 const BUCKETS_COMPARED_WHILE_WATCHING_MAX: u64 = 1 << 16;
@@ -128,7 +128,7 @@ fn show_status(args: StatusArgs) -> Result<()> {
     })
 }
 
-fn exit_on_q() {
+pub fn exit_on_q() {
     while let Ok(key) = console::Term::stdout().read_key() {
         if key == console::Key::Char('q') {
             std::process::exit(0);

@@ -27,8 +27,11 @@ pub struct Traffic {
 impl Traffic {
     /// Without any `named` gateways, those that `up` has listed beside the pool file.
     pub fn new(named: &[SocketAddr], pool_file: &Path) -> Traffic {
-        let addresses =
-            if named.is_empty() { listed_by_up(pool_file).unwrap_or_default() } else { named.into() };
+        let addresses = if named.is_empty() {
+            listed_by_up(pool_file, "metrics").unwrap_or_default()
+        } else {
+            named.into()
+        };
         Traffic { gateways: addresses.into_iter().map(|address| (address, None)).collect() }
     }
 
@@ -87,11 +90,12 @@ fn describe(rates: &Samples, kind: &str) -> String {
     format!("{all:.0} a second; half within {}, 99% within {}", bound(0.5), bound(0.99))
 }
 
-fn listed_by_up(pool_file: &Path) -> Option<Vec<SocketAddr>> {
+/// One `field` of each gateway that `up` has started.
+pub fn listed_by_up<T: std::str::FromStr>(pool_file: &Path, field: &str) -> Option<Vec<T>> {
     let list = std::fs::read(pool_file.with_file_name(NODES)).ok()?;
     let nodes: Vec<serde_json::Value> = serde_json::from_slice(&list).ok()?;
     let gateways = nodes.iter().filter(|node| node["role"] == "gateway");
-    gateways.map(|node| node["metrics"].as_str()?.parse().ok()).collect()
+    gateways.map(|node| node[field].as_str()?.parse().ok()).collect()
 }
 
 async fn scrape(address: SocketAddr) -> Option<Samples> {

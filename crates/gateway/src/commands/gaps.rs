@@ -3,7 +3,7 @@
 //! A transaction runs the commands that name no keys after it has committed. So one of these forms is refused as it is
 //! queued, or its error would come when the writes beside it have been applied.
 
-use super::{Request, acl, config, inspect, local};
+use super::{Request, acl, config, local};
 use crate::resp::reply::Reply;
 use crate::resp::words::lowercase;
 
@@ -21,7 +21,10 @@ pub fn check_supported(Request { command, words, .. }: &Request) -> Result<(), R
         }
         // It would leave a hole in the reply to EXEC.
         ("client", b"reply", _) => Err(NOT_IN_TRANSACTION),
-        ("client", b"tracking", b"on") => Err(inspect::NO_TRACKING),
+        // The commands behind these would not go by them.
+        ("client", b"tracking", b"on") | ("client", b"caching", _) | ("function", b"load" | b"delete", _) => {
+            Err(NOT_IN_TRANSACTION)
+        }
         ("client" | "hello", ..) => {
             let mut names = words.windows(2).filter(|pair| pair[0].eq_ignore_ascii_case(b"setname"));
             names.try_for_each(|pair| local::check_name_length(&pair[1]))

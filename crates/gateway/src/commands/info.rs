@@ -153,6 +153,7 @@ fn stats(session: &Session) -> Vec<String> {
         format!("pubsub_channels:{}", shared.mesh.own_names_count(Kind::Channel)),
         format!("pubsub_patterns:{}", shared.mesh.own_names_count(Kind::Pattern)),
         format!("pubsubshard_channels:{}", shared.mesh.own_names_count(Kind::Shard)),
+        format!("tracking_total_keys:{}", shared.tracker.key_count()),
         "evicted_keys:0".into(),
         format!("evicted_clients:{}", shared.meters.evictions.get()),
         format!("acl_access_denied_auth:{}", shared.meters.wrong_passwords.get()),

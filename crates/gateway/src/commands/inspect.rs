@@ -8,8 +8,8 @@ use fabric::Time;
 use super::databases::name_in;
 use super::kill::kill;
 use super::local::client_name;
-use super::name_at;
 use super::subcommand::bad_subcommand;
+use super::{name_at, tracking};
 use crate::patience::library::parse_switch;
 use crate::pubsub::waiters::Unblock;
 use crate::resp::reply::{Answer, Reply, integer};
@@ -19,11 +19,6 @@ use crate::store::session::{Muting, Session};
 
 /// How many entries SLOWLOG GET and HOTKEYS give unless asked for another number.
 const ENTRIES_BY_DEFAULT: usize = 10;
-
-/// No gateway sees all writes, so none could tell a client when its cache is stale.
-pub const NO_TRACKING: Reply = Reply::fixed_error(
-    "ERR CLIENT TRACKING is not supported: Passive Pool sends no invalidations; turn the client's cache off",
-);
 
 pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
     let own = session.client();
@@ -48,10 +43,10 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             Ok(Reply::OK)
         }
         (b"kill", filters @ [_, ..]) => kill(session, filters),
-        (b"tracking", [switch]) if switch.eq_ignore_ascii_case(b"off") => Ok(Reply::OK),
+        (b"tracking", [switch, options @ ..]) => tracking::switch(session, switch, options),
+        (b"caching", [answer]) => tracking::caching(session, answer),
         // Nothing is evicted, and no read is recorded.
         (b"no-evict" | b"no-touch", [switch]) => parse_switch(switch).map(|_| Reply::OK).ok_or(Reply::SYNTAX),
-        (b"tracking", [_, ..]) => Err(NO_TRACKING),
         // The connection has heeded these two as they arrived.
         (b"setinfo", [_, _]) => Ok(Reply::OK),
         (b"patient", [switch]) => parse_switch(switch).map(|_| Reply::OK).ok_or(Reply::SYNTAX),
@@ -70,7 +65,7 @@ pub fn client(session: &mut Session, words: &[Bytes]) -> Answer {
             &words[1],
             &[
                 "id", "getname", "setname", "setinfo", "patient", "info", "list", "unblock", "kill",
-                "tracking", "reply", "no-evict", "no-touch",
+                "tracking", "caching", "reply", "no-evict", "no-touch",
             ],
         )),
     }

@@ -43,6 +43,7 @@ pub mod sorted_sets;
 mod streams;
 pub mod strings;
 mod subcommand;
+pub mod tracking;
 mod unsupported;
 
 use std::collections::HashMap;
@@ -85,7 +86,7 @@ pub struct Command {
     pub arity: i64,
     pub action: Action,
     waits: Option<Waits>,
-    /// It may change the user, the rights or the database of the commands behind it.
+    /// It may change how the commands behind it are admitted: their user, rights, database, functions or tracking.
     pub switches: bool,
 }
 
@@ -100,6 +101,8 @@ pub enum Action {
     Local(OnSession),
     /// SCRIPT.
     Scripts,
+    /// FUNCTION.
+    Functions,
     Keyspace(keyspace::Walk),
     Publish,
     Multi,
@@ -432,7 +435,9 @@ pub static COMMANDS: &[Command] = &[
     script("eval_ro", false, Naming::Source),
     script("evalsha_ro", false, Naming::Digest),
     command("script", -2, Action::Scripts),
-    command("function", -2, Action::Local(scripts::function)),
+    script("fcall", true, Naming::Function),
+    script("fcall_ro", false, Naming::Function),
+    command("function", -2, Action::Functions).switching(),
     command(
         "subscribe",
         -2,
@@ -484,7 +489,7 @@ pub static COMMANDS: &[Command] = &[
     command("wait", 3, Action::Local(local::wait)),
     command("waitaof", 4, Action::Local(local::wait_for_disks)),
     command("select", 2, Action::Local(databases::select)).switching(),
-    command("client", -2, Action::Local(inspect::client)),
+    command("client", -2, Action::Local(inspect::client)).switching(),
     command("slowlog", -2, Action::Local(inspect::slow_log)),
     command("hotkeys", -1, Action::Local(inspect::hot_keys)),
     command("config", -2, Action::Local(config::config)),
@@ -591,19 +596,21 @@ pub struct Request {
     pub binding: Option<Binding>,
     /// Only a script may have one.
     pub scope: Option<Arc<Scope>>,
+    /// Its client is told when one of its keys changes.
+    pub is_tracked: bool,
 }
 
 impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
         let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
         let count = words.len() as i64;
-        if matches!(command.action, Action::Local(_) | Action::Scripts)
+        if matches!(command.action, Action::Local(_) | Action::Scripts | Action::Functions)
             && words.len() > if command.name == "acl" { ACL_WORDS_MAX } else { LOCAL_WORDS_MAX }
             && !command.is_about_channels()
         {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
-            let mut request = Request { command, words, binding: None, scope: None };
+            let mut request = Request { command, words, binding: None, scope: None, is_tracked: false };
             databases::place_new(&mut request);
             Ok(request)
         } else {
@@ -719,6 +726,10 @@ impl Request {
 
     pub fn is_script(&self) -> bool {
         matches!(self.command.action, Action::Keyed { keys: Keys::Counted, .. })
+    }
+
+    pub fn is_function(&self) -> bool {
+        matches!(self.command.action, Action::Keyed { run: Run::Script(Naming::Function), .. })
     }
 
     /// Whether it may answer [`Reply::Deferred`], for want of a key that it does not name.

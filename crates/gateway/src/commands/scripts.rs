@@ -1,4 +1,4 @@
-//! EVAL and EVALSHA.
+//! EVAL, EVALSHA and FCALL.
 //!
 //! A script is a command on keys like any other: one function over a [`Draft`]. So it is atomic, and however often a
 //! lost race runs it, only its last run counts. Which script that is has been settled before: see [`Binding`].
@@ -20,10 +20,9 @@ use super::databases::name_of;
 use crate::draft::Draft;
 use crate::lua::script_cache::{COMPILED_SOURCE_BYTES, CacheDraft, Digest, Script};
 use crate::lua::{Ending, Flagged, Interpreter, Limits, Run};
-use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
-use crate::resp::words::{footprint_bytes, is_flush_mode, lowercase};
+use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer};
+use crate::resp::words::footprint_bytes;
 use crate::store::Access;
-use crate::store::session::Session;
 
 pub const TIGHT: Limits = Limits {
     time: Duration::from_millis(1),
@@ -73,6 +72,7 @@ pub fn key_count(words: &[Bytes]) -> Result<usize, Reply> {
 pub enum Naming {
     Source,
     Digest,
+    Function,
 }
 
 /// Which script a request runs. That is settled once, in the order of the connection's commands, before any of a turn
@@ -104,6 +104,8 @@ pub fn bind(cache: &mut CacheDraft, naming: Naming, words: &[Bytes]) -> Binding 
     }
     let script = match naming {
         Naming::Source => Some(of_source(cache, &words[1])).inspect(|script| cache.remember(script)),
+        // One is bound before its turn, which can wait for the pool's libraries.
+        Naming::Function => return Binding::Refused(crate::functions::UNREADABLE.into()),
         Naming::Digest => match cache.find(&words[1]) {
             None if cache.is_flushed() || Digest::parse(&words[1]).is_none() => {
                 return Binding::Failed(NO_SCRIPT.into());
@@ -166,7 +168,8 @@ pub fn run(
     };
     let before = draft.savepoint();
     let mut time_used = draft.script_time;
-    let run = Run { script, keys, arguments, time_used: &mut time_used };
+    let function = (naming == Naming::Function).then(|| &words[1][..]);
+    let run = Run { script, function, keys, arguments, time_used: &mut time_used };
     let mut refusal = None;
     let answer_command = |words: Vec<Bytes>| {
         draft.spend(footprint_bytes(&words));
@@ -192,18 +195,4 @@ pub fn run(
     draft.roll_back(before);
     draft.spend(error.footprint_bytes());
     Err(error)
-}
-
-/// There are no functions, so there are none to list or to flush. Tools ask all the same.
-pub fn function(_: &mut Session, words: &[Bytes]) -> Answer {
-    match &lowercase(&words[1])[..] {
-        b"flush" if is_flush_mode(&words[2..]) => Ok(Reply::OK),
-        b"flush" if words.len() > 3 => Err(Reply::error(format!(
-            "ERR unknown subcommand or wrong number of arguments for '{}'. Try FUNCTION HELP.",
-            quoted(&words[1])
-        ))),
-        b"flush" => Err(Reply::fixed_error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option")),
-        b"list" => Ok(Reply::Array(Vec::new())),
-        _ => Err(Reply::fixed_error("ERR functions are not supported; use EVAL or EVALSHA")),
-    }
 }

@@ -6,8 +6,7 @@ use crate::resp::reply::{Reply, quoted};
 use crate::resp::words::{lowercase, up_to_zero};
 
 /// Commands that one may try, and what to do instead.
-const ADVICE: [(&str, &str); 5] = [
-    ("fcall fcall_ro", "there are no functions; use EVAL"),
+const ADVICE: [(&str, &str); 4] = [
     (
         "bgrewriteaof bgsave lastsave save",
         "every write is durable before its reply; for a backup, run `ppool export`",

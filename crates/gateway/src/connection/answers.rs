@@ -4,7 +4,9 @@ use fabric::Time;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
+use super::feed::Feed;
 use crate::cluster::CLUSTER_DOWN;
+use crate::commands::tracking;
 use crate::execute::pipeline::Done;
 use crate::resp::reply::Reply;
 use crate::stats::activity::Finished;
@@ -30,7 +32,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             && self.intake.backlog.is_empty()
             && self.intake.input.is_between_requests()
             && !had_written;
-        let mut has_ended = false;
+        let (mut has_ended, count) = (false, replies.len());
         for reply in replies {
             let done = self.pipeline.finish(reply);
             self.record(&done);
@@ -52,6 +54,10 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             if !self.session.muting.takes_reply() || matches!(reply, Reply::Several(_)) {
                 self.output.push(reply, self.session.protocol, access, is_memory_ample);
             }
+        }
+        if self.session.tracking.is_some() {
+            tracking::note_writes(&mut self.session, count);
+            Feed::of(&self.session).tell_of_stale_keys(&mut self.output);
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a connection writes without a turn having ended: a subscriber's messages.
+//! What a connection writes without a turn having ended: a subscriber's messages, and word of stale keys.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use tokio::io::AsyncWrite;
 
+use crate::commands::databases::name_of;
 use crate::connection::output::{Output, WRITE_BYTES};
 use crate::pubsub::mesh::{Gap, Mailbox};
-use crate::resp::reply::Protocol;
+use crate::resp::reply::{Protocol, Reply};
 use crate::store::Access;
 use crate::store::session::Session;
+use crate::tracker::Stale;
 use crate::worker::Worker;
 
-/// A session's mailbox, if it has one.
-pub struct Feed(Option<Source>);
+/// A session's mailbox, and the keys that it tracks, if it has any.
+pub struct Feed(Option<Source>, Option<Arc<Stale>>);
 
 struct Source {
     mailbox: Arc<Mailbox>,
@@ -37,17 +39,28 @@ impl Source {
 impl Feed {
     #[inline]
     pub fn of(session: &Session) -> Feed {
-        Feed(session.mailbox().map(|mailbox| Source {
+        let tracking = session.tracking.as_ref().filter(|_| session.protocol == Protocol::Resp3);
+        let source = session.mailbox().map(|mailbox| Source {
             mailbox: mailbox.clone(),
             protocol: session.protocol,
             worker: session.store.worker.clone(),
             edition: session.login.as_ref().map(|login| login.edition.clone()),
-        }))
+        });
+        Feed(source, tracking.map(|tracking| tracking.stale.clone()))
+    }
+
+    #[inline]
+    pub fn tell_of_stale_keys(&self, output: &mut Output<impl AsyncWrite + Unpin>) {
+        for key in self.1.iter().flat_map(|stale| stale.take()) {
+            let word = vec![Reply::bulk("invalidate"), Reply::Array(vec![Reply::Bulk(name_of(&key))])];
+            output.push(Reply::Push(word), Protocol::Resp3, Access::Read, true);
+        }
     }
 
     /// Moves messages to `output` until that has enough for one write. Fails if the subscriber has missed one.
     #[inline]
     pub fn fill(&self, output: &mut Output<impl AsyncWrite + Unpin>) -> Result<(), Gap> {
+        self.tell_of_stale_keys(output);
         let Some(source @ Source { mailbox, protocol, worker, .. }) = &self.0 else { return Ok(()) };
         let is_sure = || worker.shared.mesh.is_sure(worker.host.now()) && source.is_permitted();
         for message in mailbox.take(WRITE_BYTES.saturating_sub(output.unsent_bytes()), is_sure)? {
@@ -58,6 +71,15 @@ impl Feed {
 
     /// Waits until there is reason to [fill](Feed::fill) an output that has `unsent_bytes`. Safe to cancel.
     pub async fn news(&self, unsent_bytes: usize) {
+        let Some(stale) = &self.1 else { return self.messages(unsent_bytes).await };
+        tokio::select! {
+            biased;
+            () = stale.added.notified() => {}
+            () = self.messages(unsent_bytes) => {}
+        }
+    }
+
+    async fn messages(&self, unsent_bytes: usize) {
         let Some(source @ Source { mailbox, worker, .. }) = &self.0 else {
             return std::future::pending().await;
         };

@@ -3,7 +3,7 @@
 use crate::commands::{Action, Request, acl, config, info, inspect, keyspace, local, pubsub};
 use crate::execute;
 use crate::execute::transaction::Transaction;
-use crate::execute::{blocking, script_command};
+use crate::execute::{blocking, functions, script_command};
 use crate::lua::script_cache::CacheDraft;
 use crate::resp::reply::{Answer, Reply};
 use crate::resp::request::is_of_skipped_watch;
@@ -48,6 +48,7 @@ pub async fn run(
             Some(wait) => Box::pin(blocking::run(session, request, wait)).await,
             None => Box::pin(execute::alone(&session.store, &request.bound())).await,
         },
+        Action::Functions => Box::pin(functions::run(session, &request.words)).await,
         Action::Scripts => {
             let (store, mut cache) = (&session.store, CacheDraft::default());
             script_command::run(store, &mut cache, &request.words, store.worker.now())

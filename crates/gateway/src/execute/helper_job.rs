@@ -157,7 +157,9 @@ impl SentRequest {
         let mut words = send(&request.words);
         let binding = request.binding.clone().map(|binding| {
             // It may be the source once more.
-            words[1] = Word(Bytes::new());
+            if !request.is_function() {
+                words[1] = Word(Bytes::new());
+            }
             let place =
                 |script: Arc<Script>| sources.insert_full(script.digest, Word(script.source.clone())).0;
             binding.map(place, |error| (*error).into())
@@ -180,7 +182,7 @@ impl SentRequest {
             Arc::new(Scope { database, user: user.map(|place| users[place].clone()), log: None })
         };
         let (command, words) = (&COMMANDS[usize::from(self.place)], receive(self.words));
-        Request { command, words, binding, scope: self.scope.map(scope) }
+        Request { command, words, binding, scope: self.scope.map(scope), is_tracked: false }
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod blocking;
 pub(crate) mod dispatch;
+pub(crate) mod functions;
 pub(crate) mod helper_job;
 pub(crate) mod key_search;
 pub(crate) mod pipeline;

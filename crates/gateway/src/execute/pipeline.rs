@@ -25,11 +25,11 @@ use smallvec::SmallVec;
 
 use crate::args::Order;
 use crate::commands::keyspace::Walk;
-use crate::commands::{Action, Request, pubsub, rights};
+use crate::commands::{Action, Request, pubsub, rights, tracking};
 use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
-use crate::execute::{dispatch, script_batch};
+use crate::execute::{dispatch, functions, script_batch};
 use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
 use crate::resp::reply::Reply;
@@ -133,6 +133,8 @@ pub struct Pipeline {
     is_cramped: bool,
     /// Whether it has ever been given a command that writes. Until then, all may be sent twice without harm.
     pub has_had_write: bool,
+    /// Some command that waits may be an FCALL.
+    has_functions: bool,
 }
 
 impl Pipeline {
@@ -149,6 +151,7 @@ impl Pipeline {
             begun_count: 0,
             is_cramped: false,
             has_had_write: false,
+            has_functions: false,
         }
     }
 
@@ -261,6 +264,7 @@ impl Pipeline {
         let has_effect =
             |it: &Request| matches!(it.command.action, Action::Keyspace(Walk::Flush) | Action::Publish);
         self.has_had_write |= writes == Some(true) || request.as_ref().is_ok_and(has_effect);
+        self.has_functions |= request.as_ref().is_ok_and(Request::is_function);
         let bytes = bytes_of(&request);
         self.held_bytes += bytes;
         if overdue {
@@ -353,6 +357,9 @@ impl Pipeline {
 
     /// Runs some of the first commands, and returns their replies in order. Each must be [finished](Pipeline::finish).
     pub async fn turn(&mut self, session: &mut Session) -> Vec<Reply> {
+        if self.has_functions || session.tracking.is_some() {
+            Box::pin(self.prepare(session)).await;
+        }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN);
         let _busy = (!may_block).then(|| busy.clone());
@@ -400,6 +407,27 @@ impl Pipeline {
         self.overdue_count = self.overdue_count.saturating_sub(replies.len());
         self.begun_count = self.begun_count.saturating_sub(replies.len());
         replies
+    }
+
+    /// Finds the functions that a turn may call, and has the keys tracked that it may read.
+    async fn prepare(&mut self, session: &mut Session) {
+        self.has_functions =
+            self.waiting.iter().any(|it| it.request.as_ref().is_ok_and(Request::is_function));
+        if self.has_functions && session.authenticated && !self.transaction.is_open() {
+            let libraries = functions::current(session).await;
+            functions::bind(&libraries, self.waiting.iter_mut().flat_map(|it| &mut it.request));
+        }
+        let is_exec = |it: &Request| matches!(it.command.action, Action::Exec);
+        if !self.transaction.is_open() {
+            let requests = self.waiting.iter().enumerate();
+            tracking::prepare(
+                session,
+                requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?))),
+            )
+            .await;
+        } else if self.waiting[0].request.as_ref().is_ok_and(is_exec) {
+            tracking::prepare(session, self.transaction.queued().iter().map(|request| (0, request))).await;
+        }
     }
 
     pub fn finish(&mut self, reply: Reply) -> Done {

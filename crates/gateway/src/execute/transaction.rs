@@ -17,7 +17,7 @@ use crate::commands::{
 };
 use crate::draft::Draft;
 use crate::execute::{Group, group_by_tag};
-use crate::execute::{script_command, slow_lane};
+use crate::execute::{functions, script_command, slow_lane};
 use crate::limits::backlog::Refused;
 use crate::lua::script_cache::{CacheDraft, keep_source};
 use crate::resp::reply::{Answer, Reply};
@@ -90,6 +90,10 @@ impl Queue {
 impl Transaction {
     pub fn is_open(&self) -> bool {
         self.queue.is_some()
+    }
+
+    pub fn queued(&self) -> &[Request] {
+        self.queue.as_ref().map_or(&[], |queue| &queue.requests)
     }
 
     pub fn switched_to(&self) -> Option<Database> {
@@ -221,6 +225,9 @@ impl Transaction {
         if session.login.is_some() {
             check_again(session, &mut queue.requests)?;
         }
+        if queue.requests.iter().any(Request::is_function) {
+            functions::bind(&Box::pin(functions::current(session)).await, queue.requests.iter_mut());
+        }
         let (store, mut requests, mut cache) = (&session.store, queue.requests, CacheDraft::default());
         let began_at = store.worker.now();
         let bound = bind_scripts(store, &mut requests, &mut cache, began_at).await;
@@ -247,6 +254,7 @@ impl Transaction {
             let reply = match request.command.action {
                 _ if request.runs_on_draft() => replies_on_keys.next().expect("each has a reply"),
                 Action::Scripts => replies_on_scripts.next().expect("each has a reply"),
+                Action::Functions => Reply::of(Box::pin(functions::run(session, &request.words)).await),
                 // It neither sees nor changes keys, so nobody can tell that it runs afterwards.
                 Action::Local(run) => {
                     session.store.yield_if_due().await;

@@ -120,6 +120,8 @@ pub fn run(
     crate::lua::start_compiler()?;
     let shared = Arc::new(Shared {
         users: Users { passwords, ..Users::default() },
+        functions: Default::default(),
+        tracker: Default::default(),
         guesses: Guesses::new(meters.wrong_passwords.clone()),
         allow_flush: args.allow_flush,
         is_patient: args.patient,

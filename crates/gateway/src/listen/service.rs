@@ -51,6 +51,8 @@ impl Service {
         let thread_memory = ThreadMemory::share(0, hosts.len(), hosts.len());
         let shared = Shared {
             users: Default::default(),
+            functions: Default::default(),
+            tracker: Default::default(),
             guesses: Guesses::new(Default::default()),
             allow_flush: false,
             is_patient: false,
@@ -110,14 +112,21 @@ impl Service {
             Err(rejection) = self.stay_joined(addresses) => rejection,
             never = self.tick() => never,
             never = worker.post.keep_deadlines(worker.timeout) => never,
-            never = self.keep_settings(), if worker.meters.thread == 0 => never,
+            never = self.follow_pool(), if worker.meters.thread == 0 => never,
         }
     }
 
-    async fn keep_settings(&self) -> ! {
+    /// Reads what the whole gateway must know of the pool.
+    async fn follow_pool(&self) -> ! {
         let Worker { shared, host, .. } = &*self.worker;
         let wake_clients = || shared.activity.clients.list().iter().for_each(|client| client.wake());
-        shared.users.roll.keep(&**host, || self.worker.server(), wake_clients).await
+        let server = || self.worker.server();
+        tokio::select! {
+            biased;
+            never = shared.users.roll.keep(&**host, server, wake_clients) => never,
+            never = shared.functions.keep(&**host, server, || ()) => never,
+            never = shared.tracker.keep(&**host, server) => never,
+        }
     }
 
     /// Joins the pool, and then each one that takes its place.

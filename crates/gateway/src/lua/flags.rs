@@ -3,7 +3,7 @@
 use crate::resp::reply::{Reply, quoted};
 
 /// These say where and when Redis may run a script. A gateway runs any script on any keys, and is never stale.
-const IDLE_FLAGS: [&[u8]; 4] = [b"allow-oom", b"allow-stale", b"no-cluster", b"allow-cross-slot-keys"];
+pub const IDLE_FLAGS: [&[u8]; 4] = [b"allow-oom", b"allow-stale", b"no-cluster", b"allow-cross-slot-keys"];
 
 pub struct Flagged<'a> {
     /// The source without that line. The others keep their numbers.

@@ -26,7 +26,7 @@ use mlua::{Function, Lua, LuaOptions, LuaString, StdLib, Table, Value};
 
 use self::compiler::CHUNK_NAME;
 pub use self::compiler::start as start_compiler;
-pub use self::flags::Flagged;
+pub use self::flags::{Flagged, IDLE_FLAGS};
 pub use self::numbers::double;
 use self::patterns::Search;
 use self::script_cache::{Digest, Script};
@@ -47,6 +47,9 @@ const SOURCE_BYTES_MAX: usize = 64 << 20;
 /// run while the parser does (CVE-2025-49844), or leave something behind for another's script (CVE-2025-46818).
 const REMOVED_GLOBALS: [&str; 8] =
     ["collectgarbage", "dofile", "getfenv", "load", "loadfile", "loadstring", "newproxy", "setfenv"];
+
+/// In place of a function's name, this asks which functions a library registers.
+pub const LISTING: &str = "";
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -83,6 +86,8 @@ pub enum Ending {
 
 pub struct Run<'a> {
     pub script: &'a Script,
+    /// Present if the script is a library: the function to call, or [`LISTING`].
+    pub function: Option<&'a [u8]>,
     pub keys: &'a [Bytes],
     pub arguments: &'a [Bytes],
     /// What earlier scripts have used of [`Limits::time`]. This one's is added.
@@ -234,15 +239,18 @@ impl Interpreter {
                         };
                     values::from_reply(lua, &reply, self.protocol.get())
                 })?;
-                self.runner.call((function, call, keys, arguments))
+                let name = run.function.map(|name| self.lua.create_string(name)).transpose()?;
+                self.runner.call((function, call, keys, arguments, name))
             })?;
         if succeeded {
             return values::to_reply(&result, self.protocol.get(), room_bytes, &self.watch)
                 .map(Ending::Returned)
                 .ok_or_else(stop);
         }
-        let digest = run.script.digest;
+        let digest =
+            run.function.map_or(run.script.digest.to_string(), |name| String::from_utf8_lossy(name).into());
         let suffix = match place {
+            _ if run.function == Some(LISTING.as_bytes()) => String::new(),
             Some(place) => format!(" script: {digest}, on {}.", place.display()),
             None if is_refused => format!(" script: {digest}"),
             None => String::new(),

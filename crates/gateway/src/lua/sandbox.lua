@@ -569,14 +569,65 @@ local function finish(succeeded, result)
   return false, text, named_place, refusal ~= nil or has_missed
 end
 
-local function run(script, call, keys, arguments)
-  call_command, globals.KEYS, globals.ARGV = call, keys, arguments
+-- Libraries of functions. While the top level of one runs: each function's callback, and what the gateway is told of it.
+local callbacks, registered
+
+local function register_function(...)
+  local name, callback = ...
+  local description, flags
+  if not callbacks then error({ err = "ERR redis.register_function can only be called on FUNCTION LOAD command" }) end
+  if select("#", ...) == 1 and type(name) == "table" then
+    for key in pairs(name) do
+      if key ~= "function_name" and key ~= "callback" and key ~= "description" and key ~= "flags" then
+        error({ err = "ERR unknown argument given to redis.register_function" })
+      end
+    end
+    name, callback, description, flags = name.function_name, name.callback, name.description, name.flags
+  elseif select("#", ...) ~= 2 then
+    error({ err = "ERR wrong number of arguments to redis.register_function" })
+  end
+  if type(name) ~= "string" or type(callback) ~= "function" or type(description or "") ~= "string" or type(flags or {}) ~= "table" then
+    error({ err = "ERR redis.register_function takes a name and a function, and may take a description and a table of flags" })
+  end
+  local entry = { name, description or false }
+  for index, flag in ipairs(flags or {}) do entry[2 + index] = flag end
+  callbacks[name], registered[#registered + 1] = callback, entry
+end
+
+local function call_too_early()
+  return { err = "ERR a library can call commands only from within its functions" }
+end
+
+local function end_registration()
+  callbacks, registered, redis.register_function = nil, nil, nil
+end
+
+-- An empty name asks which functions there are.
+local function run_library(library, call, keys, arguments, name)
+  call_command, callbacks, registered, redis.register_function = call_too_early, {}, {}, register_function
+  library()
+  local callback, all = callbacks[name], registered
+  end_registration()
+  if name == "" then return all end
+  if not callback then error({ err = "ERR the library has not registered this function again" }) end
+  call_command = call
+  return callback(keys, arguments)
+end
+
+local function run(script, call, keys, arguments, name)
+  if name then
+    local library = script
+    script = function() return run_library(library, call, keys, arguments, name) end
+  else
+    call_command, globals.KEYS, globals.ARGV = call, keys, arguments
+  end
   refusal, has_missed, place, own_text, host.random_state = nil, false, nil, nil, nil
   return finish(host.start(script, note_place))
 end
 
 local function forget()
   call_command, globals.KEYS, globals.ARGV = nil, nil, nil
+  end_registration()
 end
 
 return globals._G, run, forget

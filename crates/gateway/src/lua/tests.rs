@@ -7,8 +7,10 @@ pub const UNHURRIED: Limits = Limits { time: Duration::from_secs(3600), ..TIGHT 
 
 pub fn run(interpreter: &Interpreter, source: &str, arguments: &[Bytes]) -> Ending {
     let script = Script::new(&Bytes::copy_from_slice(source.as_bytes()));
-    interpreter
-        .run(Run { script: &script, keys: &[], arguments, time_used: &mut Duration::default() }, |_| None)
+    interpreter.run(
+        Run { script: &script, function: None, keys: &[], arguments, time_used: &mut Duration::default() },
+        |_| None,
+    )
 }
 
 #[test]
@@ -61,7 +63,10 @@ fn time_taken(source: &str, arguments: &[Bytes]) -> Duration {
     let (interpreter, script) = (Interpreter::new(TIGHT), Script::new(&source.to_owned().into()));
     let once = |_| {
         let mut time_used = Duration::ZERO;
-        interpreter.run(Run { script: &script, keys: &[], arguments, time_used: &mut time_used }, |_| None);
+        interpreter.run(
+            Run { script: &script, function: None, keys: &[], arguments, time_used: &mut time_used },
+            |_| None,
+        );
         time_used
     };
     (0..7).map(once).min().unwrap()

@@ -1,5 +1,6 @@
 //! Who a connection's client is, and what it has asked to be remembered.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,9 +11,11 @@ use crate::cluster::KnownMap;
 use crate::pubsub::mesh::{Mailbox, Subscription};
 use crate::pubsub::message::Kind;
 use crate::resp::reply::Protocol;
+use crate::setting::Hold;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
+use crate::tracker::Stale;
 use crate::users::{DEFAULT, Login};
 
 /// What CLIENT REPLY has asked for.
@@ -37,6 +40,18 @@ impl Muting {
     }
 }
 
+/// What CLIENT TRACKING has asked for.
+#[derive(Default)]
+pub struct Tracking {
+    pub stale: Arc<Stale>,
+    /// What CLIENT CACHING may ask for: yes under OPTIN, and no under OPTOUT.
+    pub asks_for: Option<bool>,
+    /// It has asked for that.
+    pub is_exception: Cell<bool>,
+    /// The keys that this turn may write, each with the place of its command.
+    pub written: Vec<(usize, Bytes)>,
+}
+
 pub struct Session {
     pub store: Store,
     registration: Registration,
@@ -50,6 +65,9 @@ pub struct Session {
     database: Database,
     /// A SELECT was refused for lack of time or room. The commands behind it were meant for another database.
     pub doubts_database: bool,
+    /// Present once it has used a function.
+    pub functions: Option<Hold>,
+    pub tracking: Option<Box<Tracking>>,
     pub quitting: bool,
     pub muting: Muting,
     pub known_map: KnownMap,
@@ -71,6 +89,8 @@ impl Session {
             login: None,
             database: Database::FIRST,
             doubts_database: false,
+            functions: None,
+            tracking: None,
             store,
             registration,
             protocol: Protocol::default(),
@@ -89,10 +109,13 @@ impl Session {
         self.registration.client.clone()
     }
 
-    /// Whether its commands run as they come: it has all rights, and its keys are those of database 0.
+    /// Whether its commands run as they come: it has all rights, its keys are those of database 0, and none is tracked.
     #[inline]
     pub fn is_plain(&self) -> bool {
-        self.login.is_none() && self.database == Database::FIRST && !self.doubts_database
+        self.login.is_none()
+            && self.database == Database::FIRST
+            && !self.doubts_database
+            && self.tracking.is_none()
     }
 
     pub fn database(&self) -> Database {
@@ -158,6 +181,6 @@ impl Session {
         self.authenticated = self.shared().users.passwords.is_none();
         self.client().set_name(Bytes::new());
         self.protocol = Protocol::default();
-        (self.subscription, self.muting) = (None, Muting::Nothing);
+        (self.subscription, self.tracking, self.muting) = (None, None, Muting::Nothing);
     }
 }

@@ -40,7 +40,7 @@ mod standings;
 mod steps;
 mod units;
 mod warden;
-mod wire;
+pub mod wire;
 
 pub use self::args::FollowArgs;
 pub use self::course::run;

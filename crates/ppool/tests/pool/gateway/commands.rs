@@ -45,7 +45,7 @@ fn what_is_not_allowed_is_refused_whole() {
          FLUSHALL => -ERR flushing is off...
          WAIT 1 0 => :1
          BGSAVE => -ERR unknown command 'BGSAVE': every write is durable ...
-         FCALL f 0 => -ERR unknown command 'FCALL'...",
+         FCALL f 0 => -ERR Function not found",
     );
 }
 

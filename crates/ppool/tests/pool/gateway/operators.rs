@@ -128,7 +128,7 @@ fn clients_are_killed_on_any_thread_and_none_may_track_keys() {
     blocked.send("BLPOP jobs 0\r\n").unwrap();
     eventually("it waits", || operator.call("CLIENT LIST").contains("flags=b"));
     operator.expect(&format!(
-        "CLIENT TRACKING ON OPTIN => -ERR CLIENT TRACKING is not supported... \n CLIENT TRACKING OFF => +OK
+        "CLIENT TRACKING ON OPTIN => -ERR CLIENT TRACKING needs RESP3... \n CLIENT TRACKING OFF => +OK
          CLIENT KILL TYPE normal LIMB 1 => -ERR syntax error \n CLIENT KILL MAXAGE 9000 => :0
          CLIENT KILL ID {} => :1 \n CLIENT KILL {address} => +OK \n CLIENT KILL {address} => -ERR No such client
          CLIENT KILL TYPE pubsub => :1 \n CLIENT KILL USER default => :1",
@@ -166,5 +166,35 @@ fn the_id_of_one_gateways_client_names_none_of_anothers() {
         let id: u64 = wire.call("CLIENT ID")[1..].parse().unwrap();
         assert!(id < 1 << 53);
         others[0].expect(&format!("CLIENT KILL ID {id} SKIPME no => :0"));
+    }
+}
+
+#[test]
+fn top_adds_up_the_hot_keys_and_the_slow_commands_of_all_gateways() {
+    let mut pool = testkit::Pool::start(&["--gateways", "0"]);
+    let files = fabric::TlsFiles::generate(pool.path("tls").as_ref(), &[]).unwrap();
+    let [authority, certificate, key] =
+        [&files.authority, &files.certificate, &files.key].map(|path| path.to_str().unwrap());
+    let password = pool.path("password");
+    std::fs::write(&password, "sesame\n").unwrap();
+    let flags = ["--tls-cert", certificate, "--tls-key", key, "--password-file", &password, "--patient"];
+    let gateways = [(); 2].map(|()| super::spawn_gateway(&mut pool, &flags));
+    for (index, address) in gateways.iter().enumerate() {
+        let mut wire = Wire::connect_trusting(address, Some(&files.authority));
+        wire.expect("AUTH sesame => +OK");
+        wire.pipeline(&vec!["GET everywhere"; 2000]);
+        wire.pipeline(&[
+            "CONFIG SET slowlog-log-slower-than 0",
+            "SLOWLOG RESET",
+            &format!("INCR slow{index}"),
+        ]);
+    }
+    let words = ["top", "--once", "--rows", "99", "--tls-ca", authority, "--gateway", &gateways.join(",")];
+    testkit::refuses(pool.command(&words).env_remove("PPOOL_PASSWORD"), "it needs a password");
+    let screen = pool.run(&[&words[..], &["--password-file", &password]].concat());
+    let hottest = screen.lines().skip_while(|line| !line.ends_with("hot key")).nth(1).unwrap();
+    assert!(hottest.ends_with(" 2  everywhere"), "{screen}");
+    for (index, address) in gateways.iter().enumerate() {
+        assert!(screen.contains(&format!("incr slow{index}  (on {address}, from 127.0.0.1:")), "{screen}");
     }
 }

@@ -183,7 +183,7 @@ fn a_script_cannot_catch_an_error_that_redis_would_not_raise() {
     let mut scene = Scene::start();
     for (attempt, complaint) in [
         ("redis.pcall('GET', ('k'):rep(2000))", "longer than 1 KiB"),
-        ("redis.pcall('FCALL', 'f', 0)", "functions"),
+        ("redis.pcall('FCALL', 'f', 0)", "not allowed from script"),
         ("redis.pcall('DBSIZE')", "not allowed from script"),
         ("redis.pcall('MEMORY', 'DOCTOR')", "unknown subcommand"),
         ("redis.pcall('SETRANGE', KEYS[1], 2e6, 'x')", "maximum allowed size"),
