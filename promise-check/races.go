@@ -37,7 +37,7 @@ func (cs *contests) current(name string) *contest {
 	cs.Lock()
 	defer cs.Unlock()
 	if n := len(cs.all); n == 0 || now() > cs.all[n-1].from+2e9 {
-		cs.all = append(cs.all, &contest{key: fmt.Sprint(name, n), inHash: n%3 == 2, from: now(), tokens: map[string]*Op{}})
+		cs.all = append(cs.all, &contest{key: fmt.Sprint(name, n), inHash: n%3 == 2 && !sc.library, from: now(), tokens: map[string]*Op{}})
 	}
 	return cs.all[len(cs.all)-1]
 }
@@ -54,7 +54,7 @@ func dialShows(value int64, client int, own int64) bool {
 // Each client turns one octal digit of a counter up and down in turn. After a write in doubt it waits for the next counter.
 func (c *Client) turnDial() {
 	dial := dials.current("dial")
-	if c.id >= digits || dial.doubted[c.id] {
+	if dial.doubted[c.id] {
 		return
 	}
 	next := 1 - dial.digit[c.id]
@@ -125,12 +125,29 @@ func racesAreJudgedRight() bool {
 		!isSignedRight(text, "0000000b", doubtful) && !isSignedRight(text, "0000000a", refused) && !isSignedRight(text, "0000000c", done)
 }
 
+// The dials have clients of their own, so that slower calls do not thin their race out.
+func (c *Client) race() {
+	if c.id < digits {
+		c.turnDial()
+		return
+	}
+	switch way := c.one("ledger storm tally register register"); {
+	case way == "storm" || way == "tally":
+		workloads[way](c)
+	case way == "ledger" && !sc.library:
+		c.signLedger()
+	default:
+		o := c.onRegister(&registers[0])
+		c.do(o)
+		registers[0].note(o)
+	}
+}
+
 // Round trips that are long enough for writes to meet.
 func farBoxes(dice) { rule{nil, nil, true, true, "delay", time.Millisecond}.impose() }
 
 func init() {
-	workloads["dial"], workloads["ledger"] = (*Client).turnDial, (*Client).signLedger
-	workloads["throng"] = func(c *Client) { o := c.onRegister(&registers[0]); c.do(o); registers[0].note(o) }
+	workloads["race"] = (*Client).race
 	faults["pick-off"] = func(d dice) { // one gateway after another, while the rest race on
 		for i := 0; i < 12; i++ {
 			n := d.shuffled("gateway")[0]

@@ -88,10 +88,14 @@ async fn obey(client: &Client, words: &[Bytes]) -> Result<Reply, Error> {
         }
         b"PEXPIRE" => client.expire(key, after(&words[2])).await.map(integer),
         b"PEXPIREAT" => client.expire(key, at(&words[2])).await.map(integer),
-        b"INCR" => match client.increment(key, 1, 0..=i64::MAX).await? {
-            Increment::Done(sum) => Ok(integer(sum)),
-            _ => Err(Error::Invalid("not a counter")),
-        },
+        b"INCR" | b"INCRBY" => {
+            let by = words.get(2).map_or(Ok(1), |by| String::from_utf8_lossy(by).parse());
+            let by = by.map_err(|_| Error::Invalid("not a number"))?;
+            match client.increment(key, by, i64::MIN..=i64::MAX).await? {
+                Increment::Done(sum) => Ok(integer(sum)),
+                _ => Err(Error::Invalid("not a counter")),
+            }
+        }
         b"MGET" => {
             client
                 .update(rest.clone(), move |update| list(rest.iter().map(|key| value(update.get(key)))))
