@@ -41,6 +41,11 @@ impl Notes {
         self.0.0.iter().flatten().flat_map(Copies::each)
     }
 
+    /// That of one replica, if it has been read.
+    pub fn of(&self, replica: Replica) -> Option<Copies> {
+        self.0[replica]
+    }
+
     /// The replicas with a copy that is as `wanted`.
     fn on(&self, wanted: impl Fn(Note) -> bool) -> ReplicaSet {
         ReplicaSet::of(|replica| self.0[replica].is_some_and(|copies| copies.each().any(&wanted)))

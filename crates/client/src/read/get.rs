@@ -23,6 +23,9 @@ use crate::shared::Shared;
 use crate::types::Found;
 use crate::update::{BLOCKED, MOVED, assemble};
 
+/// A quick get begins again when a box has turned late, or a write has come between.
+const QUICK_TRIES_MAX: usize = 3;
+
 /// What the bucket holds for `key`, even if that is past its deadline. It fails as [`BLOCKED`] at an intent,
 /// and at a [`guard`] that stays. It fails as [`MOVED`] if the key has left its tag's bucket.
 /// If the key [seems alive](Shared::seems_alive), the clock has been checked.
@@ -31,10 +34,14 @@ pub async fn get(shared: &Shared, key: &[u8], deadline: Time, share: bool) -> Re
     let era = shared.node.era();
     let (bucket, fingerprint) = era.map.locate(key);
     let mut slots = None;
-    if let Some(mut flat) = Flat::begin(&shared.node, &era, bucket, deadline) {
+    if let Some(mut flat) = Flat::for_get(&shared.node, &era, bucket, deadline) {
         let quick = QuickGet { shared, era: &era, key, bucket, fingerprint, shares_reply: share };
-        if let Some(found) = quick.get(&mut flat).await {
-            return Ok(found);
+        for tries in 1.. {
+            if let Some(found) = quick.get(&mut flat).await {
+                return Ok(found);
+            } else if tries == QUICK_TRIES_MAX || !flat.renew() {
+                break;
+            }
         }
         slots = flat.slots().copied();
     }

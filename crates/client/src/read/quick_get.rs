@@ -1,5 +1,5 @@
-//! A speed-up for the usual get: healthy boxes, sound summaries and a value in one part. It changes nothing, and takes no
-//! step. Anything else it leaves to one, with the slots that it has read.
+//! A speed-up for the usual get: two or three healthy boxes, sound summaries and a value in one part. It changes no state, and
+//! takes no step. Anything else it leaves to one, with the slots that it has read.
 
 use std::ops::Range;
 
@@ -46,20 +46,23 @@ impl<'a> QuickGet<'a> {
         let (rank, is_subject) = (committed.rank(), summary.subject == Some(self.fingerprint));
         if !summary.may_hold(self.fingerprint) {
             // An empty child may be unborn, which is for a step to judge.
-            return self.era.map.parent(self.bucket).is_none().then(|| Found::absent_at(rank));
+            self.era.map.parent(self.bucket).is_none().then_some(())?;
+            return flat.confirm().await.map(|()| Found::absent_at(rank));
         }
         let mut check = None;
         let (entry, value) = if let Some(cached) = cache.value(self.era, self.bucket, rank, self.fingerprint)
         {
+            flat.confirm().await?;
             self.shared.context().stats().cache_hits += 1;
             cached
         } else {
             let mut reading = self.read(flat, holder, is_subject)?;
             check =
                 (!(is_subject && summary.plain) && reads_deadlines.asks()).then(|| flat.ask_clock(holder));
-            let Some((entry, value)) = self.value(flat, &mut reading).await? else {
-                return Some(Found::absent_at(rank));
-            };
+            let found = self.value(flat, &mut reading).await?;
+            // The cache knows a state by its rank, so it must get no twin.
+            flat.confirm().await?;
+            let Some((entry, value)) = found else { return Some(Found::absent_at(rank)) };
             let (keeps, value) = (cache.meet(self.bucket, rank), reading.ticket.share(value));
             let value = if self.shares_reply && !keeps { value } else { Bytes::copy_from_slice(&value) };
             if keeps {

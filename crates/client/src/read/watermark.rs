@@ -70,7 +70,7 @@ pub(crate) fn glance(shared: &Shared, key: &[u8], recency: Recency) -> Glance {
     let ask = |replica: Replica| {
         let is_telling = group.active().contains(replica) && group.at(replica).len() == 1;
         let site = era.map.partition(bucket.partition).site(replica).filter(|_| is_telling)?;
-        let lease = era.lease(site.box_id).filter(|lease| lease.lateness().is_none())?;
+        let lease = era.lease(site.box_id).filter(|lease| !lease.is_slow())?;
         // No step need keep the array from being reused: the link carries this read ahead of the
         // acknowledgement of any later epoch.
         Some((

@@ -1,4 +1,4 @@
-//! A speed-up for the usual write: one call, on healthy boxes. It needs no queued
+//! A speed-up for the usual write: one call, on two or three healthy boxes. It needs no queued
 //! [`Call`](crate::write::call::Call) and no step. Anything else it leaves to [`write`](mod@write), with what it has seen.
 //!
 //! If another's write is under way, it looks again in each round trip, until that has [absorbed](crate::write::absorb) it, or has made
@@ -135,7 +135,7 @@ impl<'a> QuickWrite<'a> {
     async fn run_from(mut self, start: Start<'a>) -> Result<Result<(), Error>, Box<Left>> {
         let (shared, bucket, era) = (self.shared, self.bucket, self.shared.node.era());
         let (mut turn, mut races, mut ceiling, mut stage) = (start.turn, 0, None, Stage::Unsent(None));
-        let flat = Flat::begin(&shared.node, &era, bucket, self.terms.deadline).filter(Flat::may_write);
+        let flat = Flat::for_write(&shared.node, &era, bucket, self.terms.deadline).filter(Flat::may_write);
         let Some(mut flat) = flat else {
             return Err(Box::new(Left { turn: turn.take(), races, ceiling, stage }));
         };
@@ -147,14 +147,20 @@ impl<'a> QuickWrite<'a> {
             // For a time to live, any check of the clock will do that is sent after its call began.
             let check = shared.counts_lifetimes.asks().then(|| flat.ask_clock(Replica::A));
             let (claims, heads) = (listens.then(|| flat.ask_claims()), flat.heads());
-            let has_looked = known.take().map(|slots| flat.recall(slots)).is_none();
+            let has_looked = !known.take().is_some_and(|slots| flat.recall(slots));
             if has_looked && flat.look(Link::read).await.is_none() {
+                if flat.renew() {
+                    continue;
+                }
                 break;
             }
             idle_looks = if flat.heads() == heads { idle_looks + 1 } else { 0 };
             let is_claimed = self.heeds(&claims);
             if let Some(mut write) = flat.write(&mut ceiling) {
                 if self.is_absorbed(write.summary(), ceiling) {
+                    if write.confirm().await.is_none() {
+                        break;
+                    }
                     shared.context().stats().absorbed += 1;
                     write::pass(shared, &mut turn.1, || None);
                     return Ok(Ok(()));
@@ -192,7 +198,11 @@ impl<'a> QuickWrite<'a> {
                             continue;
                         }
                         Attempt::Unusual => {
-                            stage = Stage::Unsent(has_looked.then(|| Box::new(write.legacy())));
+                            let legacy = has_looked.then(|| Box::new(write.legacy()));
+                            if flat.renew() {
+                                continue;
+                            }
+                            stage = Stage::Unsent(legacy);
                             break;
                         }
                         Attempt::Unfinished(sequel) => {
@@ -264,9 +274,11 @@ impl<'a> QuickWrite<'a> {
             return Attempt::Unusual;
         };
         if made.next == Next::Answer {
-            return Attempt::Answered(made.outcome);
+            return write.confirm().await.map_or(Attempt::Unusual, |()| Attempt::Answered(made.outcome));
         } else if !may_race {
             return Attempt::WouldWrite;
+        } else if write.prepare().await.is_none() {
+            return Attempt::Unusual;
         }
         let recall = self.terms.recall;
         recall::look(recall.into_iter()).await;

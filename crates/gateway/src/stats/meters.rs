@@ -19,7 +19,7 @@ const ERROR_WORDS: &str =
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;
 
-const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
+const SERVER_COUNTERS: [(&str, &str, Field); 19] = [
     ("gets", "Reads asked of the pool", |stats| stats.gets),
     ("writes", "Writes asked of the pool", |stats| stats.writes),
     ("exchanges", "Frames sent to boxes", |stats| stats.exchanges),
@@ -37,7 +37,12 @@ const SERVER_COUNTERS: [(&str, &str, Field); 18] = [
     ("view_changes", "Changes of a bucket's primary", |stats| stats.view_changes),
     ("doubts", "Writes whose fate had to be looked up", |stats| stats.doubts),
     ("cache_hits", "Gets answered from the cache", |stats| stats.cache_hits),
-    ("suspicions", "Times that a box was found slow or gone", |stats| stats.suspicions),
+    (
+        "found_slow",
+        "Times that a box was so much later than the others that writes did without it",
+        |stats| stats.found_slow,
+    ),
+    ("suspicions", "Times that a box was found silent or gone", |stats| stats.suspicions),
     ("damage_found", "Checksums that did not match", |stats| stats.damage_found),
     ("leases_lost", "Leases that were revoked or cut off", |stats| stats.leases_lost),
 ];

@@ -240,11 +240,12 @@ impl Planner<'_> {
                 *core += usize::from(threads);
             }
         };
+        let box_threads = args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes));
         for index in 0..state.boxes {
             let (name, file) = (format!("box{index}"), self.directory.region(index));
             let mut node = self.node(Role::Box, "box", name, None)?;
             node.flag("--file", file.display()).flag("--size", state.size_bytes(index)).listen();
-            give_threads(&mut node, args.box_threads.unwrap_or_else(|| share_of_cores(2 * state.boxes)));
+            give_threads(&mut node, box_threads);
             node.argv.extend(args.populate.then(|| "--populate".into()));
             node.argv.extend(args.boxes_share_cores.then(|| "--shared-core".into()));
             node.argv.extend(self.volatile.then(|| "--volatile".into()));
@@ -254,7 +255,9 @@ impl Planner<'_> {
         for index in 0..mender::witness_boxes_needed(state.boxes.into()) {
             let file = self.directory.witness_region(index);
             let mut node = self.node(Role::Witness, "box", format!("witness{index}"), None)?;
-            node.flag("--file", file.display()).flag("--size", WITNESS_BYTES).flag("--threads", 1).listen();
+            node.flag("--file", file.display()).flag("--size", WITNESS_BYTES).listen();
+            // It idles until a box is out. Then it gets about as many frames as a box, and small ones.
+            node.flag("--threads", box_threads.div_ceil(2));
             node.argv.extend(self.volatile.then(|| "--volatile".into()));
             node.argv.extend(args.rdma.iter().flat_map(|card| ["--rdma".into(), card.clone()]));
             nodes.push(Node { file: Some(file), ..node });

@@ -3,13 +3,12 @@
 //! A note that names a state as secured also spares its readers that work. Should one holder be lost, they need not
 //! copy it to a box that may have no room.
 
-use futures::future::try_join_all;
-use layout::{CommitNote, Tier};
+use layout::Tier;
 use protocol::{Heard, Note, Objection, Rank, Replica, ReplicaSet, View};
 
 use crate::agreement::twin::{self, Identity};
 pub(crate) use crate::step::note_word::{Asked, ask, read, seen};
-use crate::step::note_word::{copies, place, refresh};
+use crate::step::note_word::{Changing, changes, copies, place, refresh};
 use crate::step::voucher::has_voucher;
 use crate::step::{Fault, Step};
 
@@ -109,12 +108,10 @@ async fn change(
     let (mut open, mut has_changed) = (replicas, false);
     // Each race is lost to another word, and the step has a deadline.
     while !open.is_empty() {
-        let mut swaps = Vec::new();
+        let mut due = Vec::new();
         for replica in open.iter() {
-            let notes = copies(step, replica, near).ok_or(Fault::Silent)?.each();
-            match notes.map(|old| Ok((old, rule(old)?))).collect::<Result<Vec<_>, _>>() {
-                Ok(changes) if changes.iter().all(|(old, new)| old == new) => {}
-                Ok(changes) => swaps.push(swap(step, replica, changes, near)),
+            match changes(copies(step, replica, near).ok_or(Fault::Silent)?, &rule) {
+                Ok(changes) => due.extend(changes.map(|changes| (replica, changes))),
                 Err(Objection::Twin) => return Err(Box::pin(twin::meet(step, near)).await),
                 Err(Objection::Ahead) => return Err(Fault::Raced),
                 Err(Objection::Promised(view)) => {
@@ -122,40 +119,21 @@ async fn change(
                 }
             }
         }
-        has_changed |= !swaps.is_empty();
-        open = try_join_all(swaps).await?.into_iter().flatten().fold(ReplicaSet::EMPTY, ReplicaSet::with);
-    }
-    Ok(has_changed)
-}
-
-/// Sends a CAS for each word that differs. `changes` has what each copy says, and what it is to say. Returns the replica
-/// if one has lost.
-async fn swap(
-    step: &Step,
-    replica: Replica,
-    changes: Vec<(Note, Note)>,
-    near: Rank,
-) -> Result<Option<Replica>, Fault> {
-    let ((lease, array), mut words) = (place(step, replica)?, step.words(replica).ok_or(Fault::Silent)?);
-    let mut sent = Vec::new();
-    for (copy, ((address, old, flush), (before, after))) in
-        words.each(lease, array, step.bucket.index).zip(changes).enumerate()
-    {
-        let new = CommitNote::of(step.geometry(), step.bucket, after, near);
-        for word in (0..3).filter(|&word| before.changes(after)[word]) {
-            let cas = lease.link.cas(address + word as u64 * 8, old.0[word], new.0[word], flush);
-            sent.push((copy, word, new.0[word], cas));
+        has_changed |= !due.is_empty();
+        let mut sent = Vec::new();
+        for (replica, changes) in due {
+            let words = step.words(replica).ok_or(Fault::Silent)?;
+            sent.push((replica, Changing::send(place(step, replica)?, step.bucket, words, &changes, near)));
+        }
+        open = ReplicaSet::EMPTY;
+        for (replica, changing) in sent {
+            step.answer(replica, changing.last().ok_or(Fault::Silent)?).await?;
+            let (words, has_won) = changing.outcome().ok_or(Fault::Silent)?;
+            step.note_words(replica, words);
+            open = if has_won { open } else { open.with(replica) };
         }
     }
-    let mut has_lost = false;
-    for (copy, word, new, cas) in sent {
-        let found = step.word(replica, cas).await?;
-        let held = if copy == 0 { &mut words.durable } else { words.volatile.get_or_insert_default() };
-        has_lost |= found != held.0[word];
-        held.0[word] = if found == held.0[word] { new } else { found };
-    }
-    step.note_words(replica, words);
-    Ok(has_lost.then_some(replica))
+    Ok(has_changed)
 }
 
 /// Gives a replica's slot the promise that its note has, so that steps which read no notes see that view change through.

@@ -1,5 +1,7 @@
 //! Getting what a step [lacks](protocol::evidence) because it does without a replica.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use layout::Bucket;
@@ -81,16 +83,15 @@ impl Step {
     /// Ends well if a round on a replica's lease does.
     pub(crate) async fn await_round(&self, replica: Replica, round: Round) -> Result<(), Fault> {
         let lease = &self.route(replica)?.lease;
-        loop {
-            match round.get() {
-                Some(true) => return Ok(()),
-                // A lease that has ended nudges nobody.
-                None if lease.link.broken().is_none() && self.waits_for(replica) => {
-                    lease.standing.changed.next().await;
-                }
-                _ => return Err(Fault::Silent),
+        let outcome = poll_fn(|task| match round.outcome() {
+            // A lease that has ended nudges nobody.
+            None if lease.link.broken().is_none() && self.waits_for(replica) => {
+                round.subscribe(task.waker());
+                Poll::Pending
             }
-        }
+            outcome => Poll::Ready(outcome),
+        });
+        if outcome.await == Some(true) { Ok(()) } else { Err(Fault::Silent) }
     }
 
     /// For a step that has heard a quorum. Afterwards its latest state leaves out none that a box in reach has a trace of.

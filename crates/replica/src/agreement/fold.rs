@@ -37,7 +37,7 @@ pub async fn fold(step: &Step) -> Result<(), Fault> {
 
 /// Takes from a state that is about to get a new record what only a writer in doubt could need, once none can be.
 pub fn forget_stale_history(step: &Step, state: &mut State) {
-    if write::is_stale(step, &state.history) && !twin::may_be_second_start(step, state) {
+    if write::is_stale(step.context(), &state.history) && !twin::may_be_second_start(step, state) {
         state.history = Default::default();
     }
 }

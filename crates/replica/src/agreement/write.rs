@@ -10,6 +10,7 @@ use crate::agreement::commit::{await_second, is_disputed, settle};
 use crate::agreement::commit_note::{self, is_noted};
 use crate::agreement::secured::commit_securely;
 use crate::agreement::twin;
+use crate::context::Context;
 use crate::space::Earmark;
 use crate::step::place::Placement;
 use crate::step::swap::Swap;
@@ -145,7 +146,7 @@ impl Plan {
         if step.is_void(self.write.base) {
             state.entries.clear();
         }
-        if is_stale(step, &state.history) {
+        if is_stale(step.context(), &state.history) {
             state.history = ViewHistory::default();
         }
         if state.stamp.is_some() {
@@ -153,7 +154,7 @@ impl Plan {
         }
         if self.names_base(step) {
             state.history.marks.splice(..0, [state.mark(), base_mark]);
-            state.history.made_at_s = unix_s(step);
+            state.history.made_at_s = unix_s(step.context());
         }
         state
     }
@@ -392,12 +393,12 @@ pub(crate) async fn see_view_change_through(step: &Step) -> Result<(), Fault> {
         .and(Err(Fault::Raced))
 }
 
-fn unix_s(step: &Step) -> u32 {
-    (step.context().clock.now().unix_ms() / 1000) as u32
+fn unix_s(context: &Context) -> u32 {
+    (context.clock.now().unix_ms() / 1000) as u32
 }
 
 /// Whether every writer that could be in doubt about these view changes has had its time.
-pub fn is_stale(step: &Step, history: &ViewHistory) -> bool {
-    let age_s = || (unix_s(step).wrapping_sub(history.made_at_s) as i32).unsigned_abs();
-    !history.marks.is_empty() && u64::from(age_s()) > step.context().timing.history_lifetime.as_secs() + 1
+pub fn is_stale(context: &Context, history: &ViewHistory) -> bool {
+    let age_s = || (unix_s(context).wrapping_sub(history.made_at_s) as i32).unsigned_abs();
+    !history.marks.is_empty() && u64::from(age_s()) > context.timing.history_lifetime.as_secs() + 1
 }

@@ -18,6 +18,7 @@ use layout::{BoxId, Epoch, Notice, Plan, Scratch};
 use crate::clock;
 use crate::context::Context;
 use crate::node::heap::Heap;
+use crate::node::slowness::{Delay, Limits, Slowness};
 use crate::node::standing::Standing;
 use crate::signal::Signal;
 
@@ -59,6 +60,9 @@ pub struct Lease {
     lag: Cell<(Duration, Time)>,
     judged_at: Cell<Time>,
     lateness: Cell<Option<Duration>>,
+    /// No silence counts from before this.
+    excused_until: Cell<Time>,
+    slowness: Cell<Slowness>,
     nudge_at: Cell<Time>,
 }
 
@@ -103,6 +107,8 @@ impl Lease {
             lag: Cell::default(),
             judged_at: Cell::default(),
             lateness: Cell::new(None),
+            excused_until: Cell::default(),
+            slowness: Cell::default(),
             nudge_at: Cell::new(Time::MAX),
         }
     }
@@ -120,7 +126,7 @@ impl Lease {
 
     pub(crate) fn close(&self) {
         self.links().for_each(Link::close);
-        self.standing.changed.raise();
+        self.standing.nudge();
     }
 
     pub(crate) fn is_revoked(&self) -> bool {
@@ -138,6 +144,17 @@ impl Lease {
     #[inline]
     pub fn is_prompt(&self) -> bool {
         self.lateness().is_none() && self.link.broken().is_none()
+    }
+
+    #[inline]
+    pub(crate) fn delay(&self) -> Delay {
+        if self.lateness().is_some() { Delay::Suspect } else { self.slowness.get().delay() }
+    }
+
+    /// The box is so much later than the others that new calls had better do without it.
+    #[inline]
+    pub fn is_slow(&self) -> bool {
+        self.delay() >= Delay::Slow
     }
 
     pub(crate) fn slow_round_trip(&self) -> Duration {
@@ -168,7 +185,7 @@ impl Lease {
             self.nudge_at.set(Time::MAX);
             self.links().for_each(Link::nudge);
             self.refilled.raise();
-            self.standing.changed.raise();
+            self.standing.nudge();
         }
     }
 
@@ -240,19 +257,54 @@ impl Lease {
         }
     }
 
-    /// A box is suspect from when it keeps a frame waiting too long, until it answers one promptly.
-    pub(crate) fn judge(&self, now: Time) {
+    /// The node has not been running for so long, up to `now`. Its frames may not even have left meanwhile.
+    pub(crate) fn excuse(&self, stall: Duration, now: Time) {
+        if let Some(since) = self.links().filter_map(Link::waiting_since).min() {
+            self.excused_until.update(|until| (until.max(since) + stall).min(now));
+        }
+    }
+
+    /// How long the box has kept its last frame, or is keeping one.
+    pub(crate) fn wait(&self, now: Time) -> Duration {
+        self.silence_at(now).max(self.reader().last_reply().1)
+    }
+
+    fn silence_at(&self, now: Time) -> Duration {
+        let since = self.links().filter_map(Link::waiting_since).min();
+        since.map_or(Duration::ZERO, |since| now.saturating_sub(since.max(self.excused_until.get())))
+    }
+
+    /// Compares the box with the `usual` [wait](Lease::wait) for one. Most have answered a frame that was sent at `answered`.
+    /// A disk's syncs are too uneven to go by.
+    pub(crate) fn judge_speed(&self, now: Time, usual: Duration, answered: Time) {
+        if self.reader.is_some() {
+            return;
+        }
+        let (context, before) = (&self.context, self.slowness.get());
+        let limits = Limits::new(usual.max(context.round_trip.get()), context.timing.suspect_after);
+        let slowness =
+            before.after(self.link.last_reply(), self.silence_at(now), self.silence_at(answered), limits);
+        self.slowness.set(slowness);
+        if slowness.delay() > before.delay() {
+            context.stats().found_slow += u64::from(slowness.delay() == Delay::Slow);
+            self.nudge_by(now);
+        }
+    }
+
+    /// A box is suspect from when it keeps a frame waiting too long, until it answers one promptly. While most boxes have just
+    /// been half as late, it is this node or its network that is slow: `others` is what their last replies have taken.
+    pub(crate) fn judge(&self, now: Time, others: Duration) {
         let timing = &self.context.timing;
         let (_, round_trip) = self.link.last_reply();
         let silence_of =
             |link: &Link| link.waiting_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
-        let silence = self.links().map(silence_of).max().unwrap_or_default();
+        let silence = self.silence_at(now);
         self.note_silence(now, silence);
         let limit = self.context.patience();
         let lateness = silence.max(round_trip);
         if self.lateness().is_some() {
             self.lateness.set(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));
-        } else if silence > limit {
+        } else if silence > limit.max((others * 2).min(timing.step_limit / 2)) {
             self.context.stats().suspicions += 1;
             self.lateness.set(Some(lateness));
         }

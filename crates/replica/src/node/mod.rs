@@ -5,6 +5,7 @@ pub(crate) mod lease;
 pub mod notch;
 pub(crate) mod outlook;
 pub(crate) mod secured_cache;
+pub(crate) mod slowness;
 pub(crate) mod standing;
 pub(crate) mod witness;
 
@@ -226,10 +227,14 @@ impl Node {
         self.pace_links();
     }
 
-    fn pace_links(&self) {
+    pub(crate) fn pace_links(&self) {
         let era = self.era();
         let boxes = era.map.members().count();
         era.leases().for_each(|lease| pace(&lease.link, boxes, self.rounds.get()));
+        // Beside a box that is out, nearly every round asks a witness-only box too.
+        for (_, link) in self.witnesses.links.borrow().iter().filter(|it| era.map.member(*it.0).is_none()) {
+            pace(link, boxes, self.rounds.get());
+        }
     }
 
     /// Takes a map that a majority of the boxes holds, if it is newer than the one that the node has. Returns whether it has.

@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::task::Waker;
 
-use fabric::Link;
+use fabric::{Link, Stub};
 use layout::{BoxId, Series};
 use protocol::BoxSet;
 
@@ -39,20 +40,62 @@ pub(crate) struct Standing {
     pub unheard: Cell<BoxSet>,
     /// A round of securing that has not begun, and that steps may therefore still join.
     pub next_round: RefCell<Option<Round>>,
-    /// The same for a check.
+    /// The last that has begun, and a verb that has left no later than its first.
+    pub last_round: RefCell<Option<(Round, Stub)>>,
+    /// The next check, which steps may still join.
     pub next_check: RefCell<Option<Round>>,
     /// A check has waited in vain for a witness. Until then, those that have no lease to show it count as late.
     pub witness_late_until: Cell<fabric::Time>,
     /// Held by the check that is under way.
     pub checking: futures::lock::Mutex<()>,
-    /// A round has ended, or its steps should look at the time.
-    pub changed: Signal,
+    /// The rounds that have not ended.
+    rounds: RefCell<Vec<Round>>,
 }
 
-/// Whether a round has secured its box, or found it to pass, once it has ended.
-pub(crate) type Round = Rc<Cell<Option<bool>>>;
+/// One securing or one check of a box, which many calls may wait for.
+#[derive(Clone, Default)]
+pub(crate) struct Round(Rc<RoundState>);
+
+#[derive(Default)]
+struct RoundState {
+    outcome: Cell<Option<bool>>,
+    waiters: RefCell<Vec<Waker>>,
+}
+
+impl Round {
+    /// Whether it has secured its box, or found it to pass, once it has ended.
+    pub fn outcome(&self) -> Option<bool> {
+        self.0.outcome.get()
+    }
+
+    /// Wakes `waker` when it ends, or its lease is nudged.
+    pub fn subscribe(&self, waker: &Waker) {
+        self.0.waiters.borrow_mut().push(waker.clone());
+    }
+
+    fn wake(&self) {
+        self.0.waiters.take().into_iter().for_each(Waker::wake);
+    }
+}
 
 impl Standing {
+    pub fn begin_round(&self) -> Round {
+        let round = Round::default();
+        self.rounds.borrow_mut().push(round.clone());
+        round
+    }
+
+    pub fn end_round(&self, round: &Round, outcome: bool) {
+        self.rounds.borrow_mut().retain(|other| !Rc::ptr_eq(&other.0, &round.0));
+        round.0.outcome.set(Some(outcome));
+        round.wake();
+    }
+
+    /// Has all who wait for a round look at the time.
+    pub fn nudge(&self) {
+        self.rounds.borrow().iter().for_each(Round::wake);
+    }
+
     /// The lease must be checked again.
     pub fn forget_pass(&self) {
         self.passed.take();

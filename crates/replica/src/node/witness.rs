@@ -5,12 +5,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Broken, Link, Time};
+use fabric::wire::SCRATCH;
+use fabric::{Broken, Flush, Link, Time};
 use layout::BoxId;
 use protocol::{BoxSet, Verdict};
 
 use crate::node::lease::Lease;
 use crate::node::notch::{self, Failure, Passed, Patience, Witness};
+use crate::node::slowness::Delay;
 use crate::node::standing::{Round, Standing};
 use crate::node::{Era, Node};
 
@@ -28,6 +30,7 @@ pub(crate) struct Attendance<'a> {
 impl<'a> Attendance<'a> {
     pub fn begin(node: &'a Node, box_id: BoxId, link: &Rc<Link>) -> Attendance<'a> {
         node.witnesses.links.borrow_mut().insert(box_id, link.clone());
+        node.pace_links();
         node.review_witnesses(node.context.host.now());
         Attendance { node, box_id, link: link.clone() }
     }
@@ -96,10 +99,20 @@ impl Node {
 
     /// A round that secures all that has been flushed on a lease so far.
     pub(crate) fn next_round(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
+        // To the boxes a round has not begun before its first verb leaves. So a frame begins one at most.
+        if let Some((round, first)) = &*lease.standing.last_round.borrow()
+            && round.outcome().is_none()
+            && lease.link.ticket_if_unsent(first).is_some()
+        {
+            return round.clone();
+        }
         self.share(
             lease,
             |standing| &standing.next_round,
             async |node, lease, begin| {
+                let (round, first) =
+                    (lease.standing.next_round.take(), lease.link.read(SCRATCH, 0, Flush::No));
+                lease.standing.last_round.replace(round.map(|round| (round, first.stub())));
                 begin();
                 node.secure(lease).await
             },
@@ -128,12 +141,12 @@ impl Node {
         work: impl AsyncFnOnce(&Node, &Lease, &dyn Fn()) -> Option<()> + 'static,
     ) -> Round {
         let spawn = || {
-            let (node, lease, round) = (self.clone(), lease.clone(), Round::default());
+            let (node, lease, round) = (self.clone(), lease.clone(), lease.standing.begin_round());
             let outcome = round.clone();
             self.context.host.spawn(Box::pin(async move {
                 let begin = || drop(next(&lease.standing).take());
-                outcome.set(Some(work(&node, &lease, &begin).await.is_some()));
-                lease.standing.changed.raise();
+                let has_ended_well = work(&node, &lease, &begin).await.is_some();
+                lease.standing.end_round(&outcome, has_ended_well);
             }));
             round
         };
@@ -153,7 +166,9 @@ impl Node {
             ((lease.box_id, lease.reader()), Vec::from_iter(borrow(&links).into_iter().map(reader)));
         let (host, late_until) = (&*self.context.host, &lease.standing.witness_late_until);
         let was_late = host.now() < late_until.get();
-        let is_late = |it: &Witness| era.lease(it.0).map_or(was_late, |lease| !lease.is_prompt());
+        let is_late = |it: &Witness| {
+            era.lease(it.0).map_or(was_late, |lease| !lease.is_prompt() || lease.delay() > Delay::None)
+        };
         let rest = if links.iter().any(is_late) { Duration::ZERO } else { self.context.suspect_after() };
         let outcome = host.timeout(limit, passed.check_again(host, &era.map, target, &links, rest)).await?;
         if outcome == Err(Failure::Box) {

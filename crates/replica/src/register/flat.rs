@@ -1,10 +1,11 @@
-//! The usual call, without the books of a [`Step`](crate::Step): three active replicas whose boxes are prompt, and sound slots.
+//! The usual call, without the books of a [`Step`](crate::Step): three active replicas whose boxes are prompt, or a [pair] of them, and sound slots.
 //!
-//! It asks [`Heard`] what to do, as a step does. But it judges no damage, does without no replica and waits for no space.
+//! It asks [`Heard`] what to do, as a step does. But it judges no damage, changes no view and waits for no space.
 //! Whatever else it meets makes it return `None`, and a step goes on from what it has seen.
 //!
 //! Like a step it stays in one era, so nothing that it has seen a head point to is reused.
 
+mod pair;
 mod sequel;
 mod write;
 
@@ -14,12 +15,14 @@ use std::task::Poll;
 
 use fabric::{Flush, Link, Ticket, Time};
 use layout::{Bucket, Extent, Geometry, Head, Header, Parsed, SLOT_BYTES, Slot, Summary};
-use protocol::{Answer, Group, Heard, Replica};
+use protocol::{Answer, Group, Heard, Replica, ReplicaSet};
 
+use self::pair::Pair;
 pub use self::sequel::Sequel;
 pub use self::write::{FlatWrite, Raced};
 use super::{Asker, Committed, known_committed};
 use crate::node::lease::Lease;
+use crate::node::slowness::Delay;
 use crate::node::{Era, Node};
 use crate::step::cut;
 
@@ -30,14 +33,19 @@ const IDLE_LOOKS_MAX: usize = 2;
 /// A call waits for another's write only while it would have this long left, to finish that write itself.
 const ROUND_TRIPS_KEPT: u32 = 48;
 
-/// One call's way to the three replicas of its bucket.
+/// One call's way to the replicas of its bucket.
 pub struct Flat<'a> {
     node: &'a Rc<Node>,
     era: &'a Rc<Era>,
     bucket: Bucket,
     group: Group,
     deadline: Time,
-    sites: [Site<'a>; 3],
+    /// It waits for no box that is this late.
+    limit: Delay,
+    sites: [Option<Site<'a>>; 3],
+    /// Unless it has all three sites.
+    pair: Option<Box<Pair>>,
+    /// One that it does without is blank.
     slots: Option<[Slot; 3]>,
     /// The slots have been read during the call.
     has_looked: bool,
@@ -50,7 +58,7 @@ struct Site<'a> {
     address: u64,
 }
 
-/// A state that a get may answer from.
+/// A state that a get may answer from, once it has [confirmed](Flat::confirm) it.
 pub struct Latest {
     pub committed: Committed,
     /// The replica to read it from.
@@ -64,41 +72,105 @@ impl<'a> Flat<'a> {
     /// `None` unless each replica is half of a quorum by itself, and its box is prompt.
     #[inline]
     pub fn begin(node: &'a Rc<Node>, era: &'a Rc<Era>, bucket: Bucket, deadline: Time) -> Option<Flat<'a>> {
+        let flat = Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Overdue);
+        flat.has_all().then_some(flat)
+    }
+
+    /// The same for a get that can do with two such replicas, and will [confirm](Flat::confirm) what it has read.
+    #[inline]
+    pub fn for_get(node: &'a Rc<Node>, era: &'a Rc<Era>, bucket: Bucket, deadline: Time) -> Option<Flat<'a>> {
+        let flat = Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Overdue);
+        if flat.has_all() { Some(flat) } else { flat.in_pair() }
+    }
+
+    /// The same for a write. It waits longer for a box, since it would leave that behind.
+    #[inline]
+    pub fn for_write(
+        node: &'a Rc<Node>,
+        era: &'a Rc<Era>,
+        bucket: Bucket,
+        deadline: Time,
+    ) -> Option<Flat<'a>> {
+        let flat = Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Slow);
+        if flat.has_all() { Some(flat) } else { flat.in_pair() }
+    }
+
+    #[inline]
+    fn new(node: &'a Rc<Node>, era: &'a Rc<Era>, bucket: Bucket, deadline: Time, limit: Delay) -> Flat<'a> {
         let (group, partition) = (era.group(bucket), era.map.partition(bucket.partition));
-        group.is_whole().then_some(())?;
         let site = |replica| {
             let site = partition.site(replica)?;
             let lease = era.lease(site.box_id).filter(|lease| lease.is_prompt())?;
             Some(Site { lease, address: lease.plan.slot(site.array, bucket.index) })
         };
-        let sites = [site(Replica::A)?, site(Replica::B)?, site(Replica::C)?];
-        Some(Flat {
-            node,
-            era,
-            bucket,
-            group,
-            deadline: node.begin_step(deadline),
-            sites,
-            slots: None,
-            has_looked: false,
-        })
+        let sites = [site(Replica::A), site(Replica::B), site(Replica::C)];
+        Flat { node, era, bucket, group, deadline, limit, sites, pair: None, slots: None, has_looked: false }
     }
 
     #[inline]
+    fn has_all(&self) -> bool {
+        self.group.is_whole()
+            && self.sites.iter().all(|it| it.is_some_and(|it| it.lease.delay() < self.limit))
+    }
+
+    /// For a call that has come to nothing, and has sent no swap. It begins anew if that may do better than a step: without a
+    /// box that has turned late, or after a write that has come between. Returns whether it has.
+    #[inline(never)]
+    pub fn renew(&mut self) -> bool {
+        let has_raced = self.pair.as_ref().is_some_and(|pair| pair.has_raced);
+        let is_due =
+            has_raced || self.leases().any(|lease| !lease.is_prompt() || lease.delay() >= self.limit);
+        let limit = self.pair.as_ref().map_or(self.limit, |pair| pair.limit);
+        let anew = Flat::new(self.node, self.era, self.bucket, self.deadline, limit);
+        let anew = match is_due {
+            true if anew.has_all() => Some(anew),
+            true => anew.in_pair(),
+            false => None,
+        };
+        anew.map(|anew| *self = anew).is_some()
+    }
+
+    #[inline]
+    fn site(&self, replica: Replica) -> Site<'a> {
+        self.sites[replica as usize].expect("the call does not do without it")
+    }
+
+    /// That of one of its [replicas](Flat::replicas).
+    #[inline]
     pub fn lease(&self, replica: Replica) -> &'a Rc<Lease> {
-        self.sites[replica as usize].lease
+        self.site(replica).lease
+    }
+
+    #[inline]
+    fn leases(&self) -> impl Iterator<Item = &'a Rc<Lease>> {
+        self.sites.iter().flatten().map(|site| site.lease)
+    }
+
+    /// Those that it does not do without.
+    #[inline]
+    pub fn replicas(&self) -> ReplicaSet {
+        ReplicaSet::of(|replica| matches!(self.sites.get(replica as usize), Some(Some(_))))
+    }
+
+    /// `replica`, or the next after it if the call does without that.
+    #[inline]
+    fn first_from(&self, replica: Replica) -> Replica {
+        let index = replica as usize;
+        if self.sites[index].is_some() { replica } else { Replica::POSITIONS[(index + 1) % 3] }
     }
 
     /// The slots as they were last read, once all three have been.
     #[inline]
     pub fn slots(&self) -> Option<&[Slot; 3]> {
-        self.slots.as_ref()
+        self.slots.as_ref().filter(|_| self.pair.is_none())
     }
 
     /// Takes slots that were read earlier in this era. They are good for a swap, and tell nothing of the present.
+    /// Returns false if the call must look all the same, for the notes.
     #[inline]
-    pub fn recall(&mut self, slots: [Slot; 3]) {
-        (self.slots, self.has_looked) = (Some(slots), false);
+    pub fn recall(&mut self, slots: [Slot; 3]) -> bool {
+        (self.slots, self.has_looked) = (self.pair.is_none().then_some(slots), false);
+        self.slots.is_some()
     }
 
     /// Whether the slots have been read during the call.
@@ -112,16 +184,16 @@ impl<'a> Flat<'a> {
         &self.node.geometry
     }
 
-    /// Waits for a verb that was sent to `replica`, unless its box turns suspect or the time is up.
+    /// Waits for a verb that was sent to `replica`, unless its box turns too late or the time is up.
     #[inline]
     pub fn answer<'t>(
         &self,
         replica: Replica,
         ticket: &'t Ticket,
     ) -> impl Future<Output = Option<&'t [u8]>> + use<'a, 't> {
-        let (lease, deadline) = (self.lease(replica), self.deadline);
+        let (lease, deadline, limit) = (self.lease(replica), self.deadline, self.limit);
         poll_fn(move |task| match ticket.peek() {
-            None if lease.lateness().is_none() && lease.context.tick_at.get() < deadline => {
+            None if lease.delay() < limit && lease.context.tick_at.get() < deadline => {
                 lease.nudge_by(deadline);
                 ticket.subscribe(task.waker());
                 Poll::Pending
@@ -130,11 +202,12 @@ impl<'a> Flat<'a> {
         })
     }
 
-    /// Reads all three slots. `read` sends one such verb, which must flush: a head is evidence only once it is durable.
+    /// Reads the slots. `read` sends one such verb, which must flush: a head is evidence only once it is durable.
     #[inline]
     pub async fn look(&mut self, read: impl Fn(&Link, u64, usize, Flush) -> Ticket) -> Option<()> {
+        let [Some(a), Some(b), Some(c)] = self.sites else { return Box::pin(self.look_and_check()).await };
         let ask = |Site { lease, address }: Site| read(lease.reader(), address, SLOT_BYTES, Flush::Yes);
-        let asked = [ask(self.sites[0]), ask(self.sites[1]), ask(self.sites[2])];
+        let asked = [ask(a), ask(b), ask(c)];
         // The last to be asked is likely the last to answer, and then one wake-up is enough.
         for replica in Replica::POSITIONS.into_iter().rev() {
             self.answer(replica, &asked[replica as usize]).await?;
@@ -148,17 +221,21 @@ impl<'a> Flat<'a> {
     #[inline]
     fn heard(&self) -> Option<(Heard, [Summary; 3])> {
         let slots = self.slots.as_ref()?;
-        let summary = |index: usize| slots[index].summary(self.geometry(), self.bucket);
-        let (summaries, mut heard) = ([summary(0)?, summary(1)?, summary(2)?], Heard::new(self.group));
+        let (mut summaries, mut heard) = ([Summary::default(); 3], Heard::new(self.group));
         for replica in Replica::POSITIONS {
-            heard.answers[replica] = Answer::Sound(summaries[replica as usize].vote);
+            let index = replica as usize;
+            if self.sites[index].is_some() {
+                summaries[index] = slots[index].summary(self.geometry(), self.bucket)?;
+                heard.answers[replica] = Answer::Sound(summaries[index].vote);
+            }
         }
         Some((heard, summaries))
     }
 
     /// Whether to look again may help, for the slots show a view that goes on.
     pub fn goes_on(&self) -> bool {
-        self.heard().is_some_and(|(heard, _)| heard.under_way().is_some()) && self.has_time_to_spare()
+        let goes_on = |(heard, _): (Heard, _)| heard.under_way().or(heard.under_way_in_pair()).is_some();
+        self.heard().is_some_and(goes_on) && self.has_time_to_spare()
     }
 
     fn has_time_to_spare(&self) -> bool {
@@ -180,6 +257,9 @@ impl<'a> Flat<'a> {
         read: impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy,
         watches: bool,
     ) -> Option<Latest> {
+        if self.pair.is_some() {
+            return Box::pin(self.read_pair()).await;
+        }
         self.look(read).await?;
         let floor = {
             let (heard, summaries) = self.heard()?;
@@ -201,9 +281,18 @@ impl<'a> Flat<'a> {
                 return Some(Latest { committed: Committed(rank), holder, summary, is_at_rest: false });
             }
             idle_looks = if self.heads() == heads { idle_looks + 1 } else { 0 };
-            (idle_looks < IDLE_LOOKS_MAX).then_some(())?;
+            if idle_looks == IDLE_LOOKS_MAX {
+                return Box::pin(self.read_beside_laggard()).await;
+            }
         }
         None
+    }
+
+    /// Must come before a call answers from the state that it has read, for a replica may lack that. It is quickest once the
+    /// state's record has been [parsed](Flat::parse).
+    #[inline]
+    pub async fn confirm(&mut self) -> Option<()> {
+        if self.pair.is_some() { Box::pin(self.confirm_pair()).await } else { Some(()) }
     }
 
     /// Where the record is that a replica's head named. `None` for a folded head.
@@ -222,15 +311,19 @@ impl<'a> Flat<'a> {
             return Parsed::Damaged;
         };
         let parsed = Header::parse(self.geometry(), self.bucket, slot.head, bytes);
-        match &parsed {
-            Parsed::Sound(header) if slot.disowns(self.geometry(), self.bucket, header) => Parsed::Damaged,
-            _ => parsed,
+        if let Parsed::Sound(header) = &parsed {
+            if slot.disowns(self.geometry(), self.bucket, header) {
+                return Parsed::Damaged;
+            }
+            self.pair.iter().for_each(|pair| pair.note_record(replica, header));
         }
+        parsed
     }
 
-    /// Begins a [check of the clock](crate::Step::check_clock) on a replica's box.
+    /// Begins a [check of the clock](crate::Step::check_clock) on a replica's box, or on the next.
     #[inline]
     pub fn ask_clock(&self, replica: Replica) -> (Replica, Ticket) {
+        let replica = self.first_from(replica);
         (replica, self.lease(replica).ask_for_clocks())
     }
 

@@ -14,7 +14,7 @@ use layout::{Bucket, Geometry, Header, Slot, Summary};
 use protocol::{PerReplica, Replica};
 
 use crate::node::Era;
-use crate::step::{Blobs, Record, Sight, Step};
+use crate::step::{Blobs, Record, Sight, Step, Words};
 
 /// What a step knew of its bucket's replicas at one moment. It does not hold up grace.
 pub struct Legacy {
@@ -41,6 +41,17 @@ impl Legacy {
             sights[replica] = Sight { slot, summary, record, ..Sight::default() };
         }
         Legacy { era: Rc::downgrade(era), sights, blobs }
+    }
+
+    /// For a call that has heard only the replicas whose notes these are.
+    pub(crate) fn only_with(mut self, notes: &PerReplica<Option<Words>>) -> Legacy {
+        for (sight, words) in self.sights.0.iter_mut().zip(notes.0) {
+            *sight = words.map_or_else(Sight::default, |words| Sight {
+                words: Some(Box::new(words)),
+                ..std::mem::take(sight)
+            });
+        }
+        self
     }
 }
 

@@ -25,7 +25,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::{Ticket, Time};
 use layout::{Blob, BoxId, Bucket, CommitNote, Entry, Geometry, Header, Map, Partition, Slot, Summary};
-use protocol::{Answer, Copies, Generation, Group, Heard, PerReplica, Rank, Replica, ReplicaSet, Stuck};
+use protocol::{
+    Answer, Copies, Generation, Group, Heard, Note, PerReplica, Rank, Replica, ReplicaSet, Stuck,
+};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -92,7 +94,10 @@ pub(crate) struct Words {
 
 impl Words {
     pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Copies {
-        let decode = |copy: CommitNote| copy.decode(geometry, bucket, generation, near);
+        self.map(note_word::decoder(geometry, bucket, generation, near))
+    }
+
+    fn map(self, mut decode: impl FnMut(CommitNote) -> Note) -> Copies {
         Copies {
             durable: decode(self.durable),
             volatile: self.volatile.map(decode),
@@ -416,14 +421,14 @@ impl Step {
         self.given_up.update(|given_up| given_up.minus(replicas));
     }
 
-    /// The replicas that are worth sending to. The latest suspect is left out, if the others can be a quorum.
+    /// The replicas that are worth sending to. The latest suspect, or else a slow box, is left out if the others can be a quorum.
     #[inline]
     pub fn willing(&self) -> ReplicaSet {
         let reachable = self.reachable();
         let lateness = |replica| Some((self.routes[replica].as_ref()?.lease.lateness()?, replica));
         let Some((_, latest)) = reachable.minus(self.insisted_on.get()).iter().filter_map(lateness).max()
         else {
-            return reachable;
+            return self.without_slow(reachable);
         };
         let others = reachable.without(latest);
         let useless = self.judge(Heard::damaged) | self.roomless.get();
@@ -432,6 +437,17 @@ impl Step {
         } else {
             reachable
         }
+    }
+
+    /// What has been sent to a [slow](Lease::is_slow) box is still waited for, so to leave it out puts no write in doubt.
+    #[inline]
+    fn without_slow(&self, reachable: ReplicaSet) -> ReplicaSet {
+        let slow = ReplicaSet::of(|it| self.routes[it].as_ref().is_some_and(|route| route.lease.is_slow()));
+        if slow.len() != 1 || !self.group().is_whole() || self.insisted_on.get().includes(slow) {
+            return reachable;
+        }
+        let (others, useless) = (reachable.minus(slow), self.judge(Heard::damaged) | self.roomless.get());
+        if self.group().is_quorum(others.minus(useless)) { others } else { reachable }
     }
 
     /// Whether every box in reach is suspect, and none is twice as late as another. The node or its network is then what is

@@ -1,9 +1,10 @@
-//! Reading and erasing the words that hold a bucket's [commit notes](protocol::note).
+//! Reading, changing and erasing the words that hold a bucket's [commit notes](protocol::note).
 
 use fabric::{Flush, Ticket};
 use futures::future::join_all;
 use layout::{Array, Bucket, CommitNote, Geometry, NOTE_BYTES, Scratch};
-use protocol::{Copies, Fork, Heard, Notes, Rank, Replica, ReplicaSet};
+use protocol::{Copies, Fork, Generation, Heard, Note, Notes, Objection, Rank, Replica, ReplicaSet};
+use smallvec::SmallVec;
 
 use crate::node::lease::Lease;
 use crate::step::{Fault, Step, Words};
@@ -33,21 +34,27 @@ impl Reads {
         self.is_refilled.iter().chain([&self.durable]).chain(&self.volatile)
     }
 
-    /// Each bucket's words, if all [tickets](Reads::tickets) have their answers.
-    pub fn words(&self, lease: &Lease) -> Option<Vec<Words>> {
+    /// The words of the bucket that is `offset` places after the first, if all [tickets](Reads::tickets) have their answers.
+    pub fn words_at(&self, lease: &Lease, offset: usize) -> Option<Words> {
         let is_refilled = match &self.is_refilled {
             Some(ticket) => ticket.peek()?.ok()? != [0; 8],
             None => true,
         };
         lease.has_refilled_notes.update(|known| known || is_refilled);
-        let mut volatile = match &self.volatile {
-            Some(ticket) => Some(ticket.peek()?.ok()?.chunks(NOTE_BYTES).map(CommitNote::from_bytes)),
+        let copy = |ticket: &Ticket| {
+            Some(CommitNote::from_bytes(ticket.peek()?.ok()?.chunks(NOTE_BYTES).nth(offset)?))
+        };
+        let volatile = match &self.volatile {
+            Some(ticket) => Some(copy(ticket)?),
             None => None,
         };
-        let durable = self.durable.peek()?.ok()?.chunks(NOTE_BYTES).map(CommitNote::from_bytes);
-        let words =
-            |durable| Words { durable, volatile: volatile.as_mut().and_then(Iterator::next), is_refilled };
-        Some(durable.map(words).collect())
+        Some(Words { durable: copy(&self.durable)?, volatile, is_refilled })
+    }
+
+    /// The same for each bucket.
+    pub fn words(&self, lease: &Lease) -> Option<Vec<Words>> {
+        let count = self.durable.peek()?.ok()?.len() / NOTE_BYTES;
+        (0..count).map(|offset| self.words_at(lease, offset)).collect()
     }
 
     pub async fn hear(&self, step: &Step, replica: Replica) -> Result<Vec<Words>, Fault> {
@@ -116,11 +123,101 @@ pub(crate) fn decode_all(
     heard: &Heard,
     words: impl Fn(Replica) -> Option<Words>,
 ) -> Notes {
-    let decode = |replica| {
-        let near = || heard.top().unwrap_or_default();
-        Some((replica, words(replica)?.decode(geometry, bucket, heard.group.generation(), near())))
-    };
-    Replica::ALL.into_iter().filter_map(decode).collect()
+    decode_near(geometry, bucket, heard.group.generation(), heard.top().unwrap_or_default(), words)
+}
+
+/// The same beside the state at `near`.
+pub(crate) fn decode_near(
+    geometry: &Geometry,
+    bucket: Bucket,
+    generation: Generation,
+    near: Rank,
+    words: impl Fn(Replica) -> Option<Words>,
+) -> Notes {
+    let mut decode = decoder(geometry, bucket, generation, near);
+    Replica::ALL.into_iter().filter_map(|replica| Some((replica, words(replica)?.map(&mut decode)))).collect()
+}
+
+/// All copies of a bucket's notes are nearly always alike, and then it decodes only one.
+pub(super) fn decoder(
+    geometry: &Geometry,
+    bucket: Bucket,
+    generation: Generation,
+    near: Rank,
+) -> impl FnMut(CommitNote) -> Note {
+    let mut last = <(CommitNote, Note)>::default();
+    move |copy| {
+        if last.0 != copy {
+            last = (copy, copy.decode(geometry, bucket, generation, near));
+        }
+        last.1
+    }
+}
+
+/// What each copy of a note says, and what it is to say.
+pub(crate) type Changes = SmallVec<[(Note, Note); 2]>;
+
+/// What `rule` makes of both copies. `None` if they are as it wants.
+pub(crate) fn changes(
+    copies: Copies,
+    rule: impl Fn(Note) -> Result<Note, Objection>,
+) -> Result<Option<Changes>, Objection> {
+    let mut changes = Changes::new();
+    for old in copies.each() {
+        changes.push((old, rule(old)?));
+    }
+    Ok(changes.iter().any(|(old, new)| old != new).then_some(changes))
+}
+
+/// The CASes that change one replica's note.
+pub(crate) struct Changing {
+    old: Words,
+    /// Which copy, which of its words, and what that is to be.
+    sent: SmallVec<[(u8, u8, u64, Ticket); 6]>,
+}
+
+impl Changing {
+    /// Sends a CAS for each word that differs. The `old` words say the first of each of the `changes`, beside the state at `near`.
+    pub fn send(
+        (lease, array): (&Lease, Array),
+        bucket: Bucket,
+        old: Words,
+        changes: &Changes,
+        near: Rank,
+    ) -> Changing {
+        let (mut sent, mut last) = (SmallVec::new(), <(Note, CommitNote)>::default());
+        for (copy, ((address, old, flush), &(before, after))) in
+            (0..).zip(old.each(lease, array, bucket.index).zip(changes))
+        {
+            if last.0 != after {
+                last = (after, CommitNote::of(&lease.plan.geometry, bucket, after, near));
+            }
+            for word in (0..3).filter(|&word| before.changes(after)[word]) {
+                let new = last.1.0[word];
+                let cas = lease.link.cas(address + word as u64 * 8, old.0[word], new, flush);
+                sent.push((copy, word as u8, new, cas));
+            }
+        }
+        Changing { old, sent }
+    }
+
+    /// The CAS whose answer comes last.
+    pub fn last(&self) -> Option<&Ticket> {
+        self.sent.last().map(|(.., cas)| cas)
+    }
+
+    /// What the words now are, and whether every CAS has won, if all have their answers.
+    pub fn outcome(&self) -> Option<(Words, bool)> {
+        let (mut words, mut has_won) = (self.old, true);
+        for (copy, word, new, cas) in &self.sent {
+            let found = layout::words(cas.peek()?.ok()?).next()?;
+            let held = if *copy == 0 { &mut words.durable } else { words.volatile.get_or_insert_default() };
+            let held = &mut held.0[usize::from(*word)];
+            has_won &= found == *held;
+            *held = if found == *held { *new } else { found };
+        }
+        Some((words, has_won))
+    }
 }
 
 /// What the notes say that the step has read.

@@ -53,6 +53,17 @@ impl Identity {
         (if is_late { late_roll } else { roll }).vouchers(geometry, lease.box_id, bucket, self.mark)
     }
 
+    /// Reads each place in which a box may have a voucher for it. Returns the word that would be one, too.
+    pub(crate) fn ask_vouchers(
+        self,
+        lease: &Lease,
+        geometry: &Geometry,
+        bucket: Bucket,
+    ) -> impl Iterator<Item = (u64, Ticket)> {
+        let places = [false, true].into_iter().flat_map(move |it| self.vouchers(lease, geometry, bucket, it));
+        places.map(|(address, word)| (word, lease.link.read(address, 8, Flush::No)))
+    }
+
     fn vouch(self, step: &Step, lease: &Lease, is_late: bool) {
         self.vouch_on(lease, step.geometry(), step.bucket, is_late);
     }
@@ -180,13 +191,8 @@ fn ask(step: &Step, keepers: ReplicaSet, state: Identity) -> Vec<(Replica, u64, 
     let mut asked = Vec::new();
     for replica in keepers.iter() {
         let Ok(route) = step.route(replica) else { continue };
-        let ask = |(address, word)| (replica, word, route.lease.link.read(address, 8, Flush::No));
-        asked.extend(
-            [false, true]
-                .into_iter()
-                .flat_map(|is_late| state.vouchers(&route.lease, step.geometry(), step.bucket, is_late))
-                .map(ask),
-        );
+        let vouchers = state.ask_vouchers(&route.lease, step.geometry(), step.bucket);
+        asked.extend(vouchers.map(|(word, ticket)| (replica, word, ticket)));
     }
     asked
 }

@@ -158,10 +158,15 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let context = &node.context;
     let now = context.host.now();
     // A thread that was not running heard nothing, through no fault of the boxes.
-    let was_listening = now - context.tick_at.replace(now) < context.suspect_after() / 2;
+    let gap = now - context.tick_at.replace(now);
+    let was_listening = gap < context.suspect_after() / 2;
+    let others = middle(node.era().leases().map(|lease| lease.reader().last_reply().1)).unwrap_or_default();
+    // A thread that has been late for this tick may be as late in reading its replies.
+    let usual = middle(node.era().leases().map(|lease| lease.wait(now))).unwrap_or_default();
+    let usual = usual.max(gap.saturating_sub(context.timing.tick) / 2);
+    let asked_at = |(heard_at, round_trip): (Time, _)| heard_at.saturating_sub(round_trip);
+    let answered = middle(node.era().leases().map(|it| asked_at(it.link.last_reply()))).unwrap_or_default();
     let mut waiting = false;
-    let mut round_trips = SmallVec::<[Duration; 32]>::new();
-    let mut lags = SmallVec::<[Duration; 32]>::new();
     for (lease, epoch) in node.era().leases.iter().flatten() {
         let watched = Epoch(lease.link.watched().max(lease.reader().watched()));
         if watched > *epoch && !lease.following.replace(true) {
@@ -170,18 +175,21 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         // Also on a thread so busy that each tick is late. All its patience is counted in round trips.
         lease.note_round_trip();
         if was_listening {
-            lease.judge(now);
+            lease.judge(now, others);
+        } else {
+            lease.excuse(gap, now);
+        }
+        // No caller waits for a mender, and it is the one that brings a slow box along.
+        if node.may_veto.get() {
+            lease.judge_speed(now, usual, answered);
         }
         crate::upkeep::notice_watch::look_if_due(node, lease, now);
         tend(lease, now, poll_every);
-        round_trips.push(lease.slow_round_trip());
-        lags.push(lease.lag(now));
         waiting |= lease.links().any(|link| link.waiting_since().is_some()) || lease.following.get();
     }
-    if !round_trips.is_empty() {
-        let middle = (round_trips.len() - 1) / 2;
-        context.round_trip.set(*round_trips.select_nth_unstable(middle).1);
-        context.lag.set(*lags.select_nth_unstable(middle).1);
+    if let Some(round_trip) = middle(node.era().leases().map(|lease| lease.slow_round_trip())) {
+        context.round_trip.set(round_trip);
+        context.lag.set(middle(node.era().leases().map(|lease| lease.lag(now))).unwrap_or_default());
     }
     node.review_witnesses(now);
     if node.map_is_old.get() && !node.fetching_map.replace(true) {
@@ -189,6 +197,13 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     }
     node.acknowledge_epochs();
     node.on_tick.borrow().as_ref().is_some_and(|on_tick| on_tick(now)) || waiting
+}
+
+/// The median, or the lower of two.
+fn middle(times: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut times: SmallVec<[Duration; 32]> = times.collect();
+    let middle = times.len().checked_sub(1)? / 2;
+    Some(*times.select_nth_unstable(middle).1)
 }
 
 /// Adopts an epoch, but never before the map that was shown with it.
@@ -245,7 +260,8 @@ fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
         let timing = &lease.context.timing;
         // A box may be late because it is overloaded. Hundreds of servers that kept asking would keep it so.
         let probe_every = |lateness: Duration| (lateness * 4).max(timing.tick * 2).min(timing.poll_every / 2);
-        let every = lease.lateness().map_or(poll_every, probe_every);
+        let slowness = lease.is_slow().then(|| lease.link.last_reply().1);
+        let every = lease.lateness().or(slowness).map_or(poll_every, probe_every);
         if now.saturating_sub(lease.link.last_reply().0) >= every {
             // Every frame brings the epoch back, so an empty read is enough.
             lease.link.read(fabric::wire::SCRATCH, 0, Flush::No);

@@ -1,15 +1,18 @@
 //! A write on a bucket that is [at rest](protocol::Heard::at_rest). It sends the verbs that a step would, in the same order.
 
+mod in_pair;
+
 use fabric::{Flush, Link, Ticket};
-use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier};
+use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier, ViewHistory};
 use protocol::{Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use super::Flat;
 use super::sequel::{Copying, Sequel};
 use crate::agreement::twin::{Identity, Inquiry};
-use crate::agreement::write::Proposal;
+use crate::agreement::write::{Proposal, is_stale};
 use crate::node::heap::Demand;
+use crate::node::slowness::Delay;
 use crate::space::Earmark;
 use crate::step::Blobs;
 use crate::step::claim::Claims;
@@ -28,6 +31,7 @@ pub struct FlatWrite<'f, 'a> {
     next: Option<Rank>,
     /// The primary and its followers, in the order of the swaps.
     order: [Replica; 3],
+    holder: Replica,
     summary: Summary,
     asked: [Option<Ticket>; 3],
     headers: [Option<Header>; 3],
@@ -37,7 +41,7 @@ pub struct FlatWrite<'f, 'a> {
 
 /// How the race for a rank has ended.
 pub enum Raced {
-    /// All three replicas have the state, so calls may be answered from it.
+    /// All three replicas have the state, or it is secured on two, so calls may be answered from it.
     Committed,
     /// Nothing has been sent, for a box has turned late or has no room at hand, or the bucket is not at rest.
     Unsent,
@@ -52,7 +56,7 @@ impl<'a> Flat<'a> {
     #[inline]
     pub fn may_write(&self) -> bool {
         !self.era.map.partition(self.bucket.partition).growth.is_splitting()
-            && !self.sites.iter().any(|site| site.lease.is_short())
+            && !self.leases().any(|lease| lease.is_short())
             && !cut::is_announced(self.era, self.bucket)
     }
 
@@ -62,28 +66,31 @@ impl<'a> Flat<'a> {
     pub fn write(&mut self, ceiling: &mut Option<Rank>) -> Option<FlatWrite<'_, 'a>> {
         let (heard, summaries) = self.heard()?;
         *ceiling = ceiling.or(heard.ceiling().filter(|_| self.has_looked));
-        let (base, second) = heard.followed(ceiling.or(heard.top())?)?;
-        let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
-        let (order, summary) = ([primary, first, second], summaries[second as usize]);
+        let floor = ceiling.or(heard.top())?;
+        let ((base, holder), next) = match &self.pair {
+            None => (heard.followed(floor)?, heard.at_rest()),
+            Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.notes.promised())),
+        };
+        self.rest_on(&heard, base, holder);
+        let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));
+        let (order, summary) = ([primary, first, second], summaries[holder as usize]);
         let (asked, headers, blobs) = Default::default();
-        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs })
+        Some(FlatWrite { flat: self, next, order, holder, summary, asked, headers, blobs })
     }
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
     pub fn ask_claims(&self) -> Claims {
-        Claims::ask(self.lease(self.group.primary(Default::default())).clone(), self.bucket)
+        Claims::ask(self.lease(self.first_from(self.group.primary(Default::default()))).clone(), self.bucket)
     }
 
     /// What a step can go on from.
     pub fn legacy(&self) -> Option<Legacy> {
-        Some(Legacy::of(
-            self.era,
-            self.geometry(),
-            self.bucket,
-            self.slots?,
-            Default::default(),
-            Blobs::new(),
-        ))
+        self.legacy_with(Default::default(), Blobs::new())
+    }
+
+    fn legacy_with(&self, headers: [Option<Header>; 3], blobs: Blobs) -> Option<Legacy> {
+        let legacy = Legacy::of(self.era, self.geometry(), self.bucket, self.slots?, headers, blobs);
+        Some(if let Some(pair) = &self.pair { legacy.only_with(&pair.words) } else { legacy })
     }
 }
 
@@ -114,7 +121,7 @@ impl<'a> FlatWrite<'_, 'a> {
     /// The replica whose record is believed.
     #[inline]
     pub fn holder(&self) -> Replica {
-        self.order[2]
+        self.holder
     }
 
     #[inline]
@@ -217,20 +224,40 @@ impl<'a> FlatWrite<'_, 'a> {
         Some(())
     }
 
+    /// Must come before a call answers from the base.
+    #[inline]
+    pub async fn confirm(&mut self) -> Option<()> {
+        self.flat.confirm().await
+    }
+
+    /// Must come before the [race](FlatWrite::race). So far the write has not happened.
+    #[inline]
+    pub async fn prepare(&mut self) -> Option<()> {
+        if self.flat.pair.is_some() { Box::pin(self.prepare_in_pair()).await } else { Some(()) }
+    }
+
     /// Swaps a state with these `entries` onto the primary, and copies it. The swap is sent in the first poll, and from then
     /// on the write may have happened. See [`Summary::blind`].
     pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
-        let are_prompt = self.flat.sites.iter().all(|site| site.lease.is_prompt());
+        // To give up on a swap costs far more than to give up on a look.
+        self.flat.limit = Delay::Suspect;
+        let are_prompt = self.flat.leases().all(|lease| lease.is_prompt());
         let Some(rank) = self.next.filter(|_| are_prompt) else { return Raced::Unsent };
         let author = context.host.random().max(1);
-        let mut state = State { rank, author, blind, entries, ..State::default() };
+        let history = self.history(entries.len());
+        let mut state = State { rank, author, blind, entries, history, ..State::default() };
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
         let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
         let Some(mut swap) = self.swap(primary, &state) else { return Raced::Unsent };
         context.stats().primary_swaps += 1;
         // What the copies replace gets its vouchers.
-        [first, second].into_iter().for_each(|follower| self.ask_record(follower, Header::GUESS_BYTES));
+        if self.flat.pair.is_some() {
+            self.vouch_for_lone_base();
+            self.ask_record(self.holder, Header::GUESS_BYTES);
+        } else {
+            [first, second].into_iter().for_each(|follower| self.ask_record(follower, Header::GUESS_BYTES));
+        }
         let won = self.conclude(primary, &mut swap).await;
         if won == Some(false) {
             context.stats().lost_races += 1;
@@ -238,7 +265,6 @@ impl<'a> FlatWrite<'_, 'a> {
         }
         let mut copying = None;
         if won.is_some() && self.copy(&state, &mut copying).await.is_some() {
-            self.flat.era.secured.note(self.flat.bucket, state.rank, ReplicaSet::ALL);
             return Raced::Committed;
         }
         let (era, proposal) = (self.flat.era.clone(), Proposal { state, swap, earmarks });
@@ -251,45 +277,75 @@ impl<'a> FlatWrite<'_, 'a> {
         }))
     }
 
+    /// What the next state carries on of the base's view history. A base that has one is never made from its summary.
+    #[inline]
+    fn history(&self, entries: usize) -> ViewHistory {
+        let base = self.headers[self.holder as usize].as_ref().map(|header| &header.state.history);
+        let Some(history) = base.filter(|it| !it.marks.is_empty() && !is_stale(&self.flat.node.context, it))
+        else {
+            return ViewHistory::default();
+        };
+        let mut history = history.clone();
+        history.marks.truncate(ViewHistory::marks_max(self.flat.geometry(), entries));
+        history
+    }
+
     /// Sets space aside for the copies. A state that could not be copied would block every reader of its bucket.
     fn earmark(&self, state: &State) -> Option<SmallVec<[Earmark; 2]>> {
         let is_fresh = |entry: &&Entry| self.blobs.iter().any(|(held, _)| held.same_blob(entry));
         let demand =
             Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier: Tier::Put };
-        let [primary, first, second] = self.order.map(|replica| self.flat.lease(replica).earmark(demand));
-        primary.and(Some([first?, second?].into()))
+        let earmark = |replica: Replica| Some(self.flat.sites[replica as usize]?.lease.earmark(demand));
+        let [primary, first, second] = self.order.map(earmark);
+        primary.flatten().and([first, second].into_iter().flatten().collect())
     }
 
     /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
     /// copy that has not ended well.
     async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
+        if self.flat.pair.is_some() {
+            return Box::pin(self.copy_in_pair(state, copying)).await;
+        }
         let [_, first, second] = self.order;
         self.hear_record(second).await?;
         self.hear_record(first).await?;
         let [one, other] = [first, second].map(|it| self.headers[it as usize].as_ref().map(|it| &it.state));
         let base = Identity::of(one.zip(other).filter(|(one, other)| one.mark() == other.mark())?.0);
         for follower in [first, second] {
-            let (geometry, bucket, lease) =
-                (self.flat.geometry(), self.flat.bucket, self.flat.lease(follower));
-            lease.is_prompt().then_some(())?;
-            let inquiry = Inquiry::sign_on(lease, geometry, bucket, follower, state.mark(), false);
-            if base.mark.author != 0 {
-                base.vouch_on(lease, geometry, bucket, false);
-            }
-            let Copying { swap, inquiry } =
-                copying.insert(Copying { swap: self.swap(follower, state)?, inquiry });
-            self.flat.answer(follower, &swap.slot).await?;
-            let is_uncontested = inquiry.as_ref().is_none_or(|it| it.has_found_twin() == Some(false));
-            (is_uncontested && swap.won() == Some(true) && !swap.is_torn()).then_some(())?;
-            self.conclude(follower, swap).await?;
-            *copying = None;
+            self.copy_to(follower, base, state, copying).await?;
         }
+        self.flat.era.secured.note(self.flat.bucket, state.rank, ReplicaSet::ALL);
+        Some(())
+    }
+
+    /// Replaces `base` on one follower.
+    #[inline]
+    async fn copy_to(
+        &mut self,
+        follower: Replica,
+        base: Identity,
+        state: &State,
+        copying: &mut Option<Copying>,
+    ) -> Option<()> {
+        let (geometry, bucket, lease) = (self.flat.geometry(), self.flat.bucket, self.flat.lease(follower));
+        lease.is_prompt().then_some(())?;
+        let inquiry = Inquiry::sign_on(lease, geometry, bucket, follower, state.mark(), false);
+        if base.mark.author != 0 {
+            base.vouch_on(lease, geometry, bucket, false);
+        }
+        let Copying { swap, inquiry } =
+            copying.insert(Copying { swap: self.swap(follower, state)?, inquiry });
+        self.flat.answer(follower, &swap.slot).await?;
+        let is_uncontested = inquiry.as_ref().is_none_or(|it| it.has_found_twin() == Some(false));
+        (is_uncontested && swap.won() == Some(true) && !swap.is_torn()).then_some(())?;
+        self.conclude(follower, swap).await?;
+        *copying = None;
         Some(())
     }
 
     /// `None` if nothing has been sent.
     fn swap(&self, replica: Replica, state: &State) -> Option<Swap> {
-        let (site, old) = (self.flat.sites[replica as usize], self.flat.slots?[replica as usize]);
+        let (site, old) = (self.flat.site(replica), self.flat.slots?[replica as usize]);
         let staging =
             Staging { lease: site.lease, geometry: self.flat.geometry(), bucket: self.flat.bucket, old };
         let own = self.headers[replica as usize].as_ref().map_or(&[][..], |it| &it.state.entries);
@@ -313,7 +369,6 @@ impl<'a> FlatWrite<'_, 'a> {
     /// What a step can go on from. The write must not be used afterwards.
     pub fn legacy(&mut self) -> Legacy {
         let (headers, blobs) = (std::mem::take(&mut self.headers), std::mem::take(&mut self.blobs));
-        let slots = self.flat.slots.expect("a write begins with its slots");
-        Legacy::of(self.flat.era, self.flat.geometry(), self.flat.bucket, slots, headers, blobs)
+        self.flat.legacy_with(headers, blobs).expect("a write begins with its slots")
     }
 }

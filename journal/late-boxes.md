@@ -1,0 +1,55 @@
+# Calls beside a dead or late box
+
+## The problem
+
+At 600,000 calls a second on 32 cores, a box that was killed cost up to 125,000 calls in 3 s, and one that was 3 ms late gave a p99 of 38 ms.
+
+The first was the servers' processors, and no storm of retries: lost races hardly rose. With four servers on eight cores a call took 5 µs with three boxes, and 28 to 39 µs with two.
+Every call left the flat path for a step. The profile was flat: futures that join others, lists, and a bucket's four notes decoded again for each question, with six hashes each.
+All calls that waited for any check or securing of a box were also woken when another ended.
+
+The second was a floor: no box was done without before 6 ms of silence.
+
+## What was built
+
+No rule of agreement has changed. A flat call now also runs on a pair, with the verbs of a step: notes and checks beside its look, and then choosing, securing and noting.
+It changes no view. Three things differ from a step:
+
+- A get that meets a write under way looks again, and does not finish that write.
+- A get reads its record while the checks are on their way, and waits for them last. A write waits at once, for its ceiling rests on them.
+- A write carries a view history on. A third of the buckets have one for six seconds after a box has gone.
+
+| closed loop, a box killed; four servers on eight cores, single runs | thousands a second |
+|---|---|
+| before | 103 to 136 |
+| flat pairs, notes decoded once, and a wake-up for each round (with debug assertions) | 361 |
+
+On 32 cores that became 730 to 880 thousand, from about 550.
+
+## When to do without a box
+
+Three servers at 100,000 calls a second, single runs on a machine whose other cores were busy. Each cell is the worst second's p99, in ms.
+
+| gets, and writes, do without a silent box after | frozen | 3 ms late | boxes lose 1% in bursts |
+|---|---|---|---|
+| 6 ms, or once two replies in a row were late | 5.6 | 9.5 | 11.3 |
+| 1 ms, and 3 ms | 3.1 | 5.9 | 4.1 |
+| 0.5 ms, and 1.5 ms | disturbed | disturbed | 2.3 |
+
+The last was taken, with one change. A write goes by how far the other boxes have got ahead, and not by the clock. So a server with one call at a time never leaves a replica behind for a short stall, and one that has stalled itself sees no box as late.
+
+A swap that has been sent is still waited for until its box is suspect. Otherwise a box that is merely late could make a write end unknown.
+
+Where round trips take 1.5 ms or more, none of this applies. The first draft hedged there too, and with one frame in ten up to 100 ms late it changed 239 views and left 42 writes unknown (`late_frames_depose_few_primaries`).
+
+A box on a disk is not judged so. Its syncs vary by more than four times, and an empty read would show it quick again at once.
+
+## A server's own stall
+
+One tick after a stall was not judged. But the next could follow within microseconds, and a frame is timed from before it is written. So the stall counted as the box's silence.
+Now its length is taken off each box's silence. Nor is a box suspected while most others have just taken half as long.
+
+## The witness
+
+Among three boxes, each check and each securing beside a dead one needs the witness-only box. Its link was outside the rounds, so it got several frames in each: 0.55 of a core for three servers.
+It now sends in the rounds, a frame begins one securing at most, and `up` gives a witness half the threads of a box.
