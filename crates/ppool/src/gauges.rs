@@ -107,6 +107,12 @@ fn of_pool(health: Health) -> Vec<Family> {
             samples: each(health.boxes),
         },
         Family {
+            name: "box_slow",
+            kind: Gauge,
+            help: "1 if the box answers far later than the others, as seen from this node",
+            samples: each(health.slow),
+        },
+        Family {
             name: "witness_up",
             kind: Gauge,
             help: "1 if the witness-only box answers with its notes, as seen from this node",

@@ -18,6 +18,8 @@ pub struct Health {
     pub boxes: Vec<(String, bool)>,
     /// Each witness-only box's address, and whether it answers with its notes. Empty until some box has shown a map.
     pub witnesses: Vec<(String, bool)>,
+    /// Each box's address, and whether it answers far later than the others.
+    pub slow: Vec<(String, bool)>,
     /// For each box that serves, the share of its capacity that puts can take without meta.
     pub writable: Vec<(String, f64)>,
     /// `None` until some box has shown a map.
@@ -46,7 +48,9 @@ impl Health {
         };
         let witnesses =
             status.witness_boxes.iter().map(|entry| (entry.address.clone(), entry.state == BoxState::Up));
+        let is_slow = |address: &String| status.slow_boxes.iter().any(|slow| slow.address == *address);
         Health {
+            slow: status.boxes.iter().map(|entry| (entry.address.clone(), is_slow(&entry.address))).collect(),
             boxes: boxes.collect(),
             witnesses: witnesses.collect(),
             writable: writable.collect(),
@@ -62,6 +66,7 @@ impl Health {
         Health {
             boxes: addresses.iter().map(|address| (address.clone(), false)).collect(),
             witnesses: join_all(self.witnesses.iter().map(dial)).await,
+            slow: Vec::new(),
             writable: Vec::new(),
             partitions: self.partitions.map(|Partitions { all, .. }| Partitions {
                 all,

@@ -98,6 +98,7 @@ fn show_status(args: StatusArgs) -> Result<()> {
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
+                    status.slow_boxes.iter().try_for_each(|slow| writeln!(output, "\n{slow}"))?;
                     let mut causes = status.clock_dispute.iter().chain(&status.catalog_failure);
                     causes.try_for_each(|cause| writeln!(output, "\n{cause}"))?;
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;

@@ -22,6 +22,7 @@ mod request;
 mod restore;
 mod salvage;
 mod service;
+mod speed;
 mod status;
 
 pub use catalog::catalog_failure;
@@ -42,6 +43,7 @@ pub use renew::{finish_renewal, renew};
 pub use request::request;
 pub use restore::{Restored, restore};
 pub use salvage::salvage;
+pub use speed::SlowBox;
 pub use status::{BoxState, BoxStatus, Status, WitnessStatus, status};
 
 pub use crate::membership::requests::Request;

@@ -14,6 +14,7 @@ use serde::Serialize;
 use super::common::{Error, PATIENCE, find_map, visit};
 use super::jobs::{JobStatus, jobs};
 use super::service::Service;
+use super::speed::{SlowBox, slow_boxes};
 use crate::boxes::session::Identity;
 use crate::plan::lists;
 use crate::plan::placement::{self, Presence};
@@ -58,6 +59,7 @@ pub struct Status {
     pub clock_machines: u32,
     /// Why a mender cannot use its catalog, while it cannot.
     pub catalog_failure: Option<String>,
+    pub slow_boxes: Vec<SlowBox>,
     pub boxes: Vec<BoxStatus>,
     pub witness_boxes: Vec<WitnessStatus>,
 }
@@ -161,8 +163,9 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let open: Vec<_> = boxes.iter().filter(|it| it.state == BoxState::Up).map(|it| &*it.address).collect();
     let answering = boxes.iter().filter(|it| matches!(it.state, BoxState::Up | BoxState::Restarted));
     let answering = Vec::from_iter(answering.map(|it| &*it.address));
-    let clocks = super::clocks::look(&*host, &open).await;
+    let (clocks, slow_boxes) = futures::join!(super::clocks::look(&*host, &open), slow_boxes(&*host, &open));
     Ok(Status {
+        slow_boxes,
         catalog_failure: super::catalog::catalog_failure(&*host, &answering).await,
         jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
         clock_dispute: clocks.dispute,

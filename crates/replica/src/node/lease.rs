@@ -281,7 +281,7 @@ impl Lease {
             return;
         }
         let (context, before) = (&self.context, self.slowness.get());
-        let limits = Limits::new(usual.max(context.round_trip.get()), context.timing.suspect_after);
+        let limits = Limits::new(usual.max(context.round_trip.get()), &context.timing);
         let slowness =
             before.after(self.link.last_reply(), self.silence_at(now), self.silence_at(answered), limits);
         self.slowness.set(slowness);

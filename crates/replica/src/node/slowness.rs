@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use fabric::Time;
 
+use crate::context::Timing;
+
 /// How late a box is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Delay {
@@ -22,9 +24,9 @@ pub(crate) enum Delay {
 
 /// What a box is measured by.
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub(crate) struct Limits {
     /// A reply that takes longer is late.
-    pub reply: Duration,
+    reply: Duration,
     /// A get waits this long.
     get: Duration,
     /// For so long all replies must be late, or all be prompt, to change what is thought of their box.
@@ -32,10 +34,10 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// By the `usual` round trip to a box, and the least silence that makes one suspect.
-    pub fn new(usual: Duration, suspect_after: Duration) -> Limits {
-        let (reply, get) = ((usual * 4).max(suspect_after / 6), (usual * 3).max(suspect_after / 12));
-        Limits { reply, get, run: suspect_after }
+    /// By the `usual` round trip to a box.
+    pub fn new(usual: Duration, timing: &Timing) -> Limits {
+        let get = (usual * 3).max(timing.suspect_after / 12);
+        Limits { reply: timing.late_reply(usual), get, run: timing.suspect_after }
     }
 }
 
@@ -103,7 +105,7 @@ mod tests {
     /// Each reply has when it came and what it took, in microseconds.
     fn is_slow_after(usual_us: u64, replies: &[(u64, u64)]) -> bool {
         let us = Duration::from_micros;
-        let limits = Limits::new(us(usual_us), us(6000));
+        let limits = Limits::new(us(usual_us), &Timing::default());
         let hear = |so_far: Slowness, &(at, took): &(u64, u64)| {
             so_far.after((us(at), us(took)), us(0), us(0), limits)
         };

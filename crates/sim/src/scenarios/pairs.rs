@@ -156,7 +156,11 @@ fn a_server_does_not_take_its_own_stall_for_a_silent_box() {
             for _ in 0..5 {
                 pool.world.sleep(ms(5)).await;
                 let until = pool.world.now() + ms(14);
-                pool.network.cut(Some(caller.process.clone()), Some(primary.process()), until + ROUND_TRIP * 9);
+                pool.network.cut(
+                    Some(caller.process.clone()),
+                    Some(primary.process()),
+                    until + ROUND_TRIP * 9,
+                );
                 pool.world.sleep(ROUND_TRIP * 5).await;
                 caller.process.pause_until(until);
                 pool.world.sleep(ms(16)).await;
@@ -165,5 +169,18 @@ fn a_server_does_not_take_its_own_stall_for_a_silent_box() {
         futures::join!(keep_calling(pool, &caller, ms(110)), stalls).0?;
         let stats = caller.server.stats();
         require((stats.suspicions, stats.found_slow, stats.view_changes) == (0, 0, 0), &format!("{stats:?}"))
+    });
+}
+
+#[test]
+fn status_names_a_box_for_as_long_as_it_is_late() {
+    play_beside(0, async |pool, _, late| {
+        for (delay, expected) in [(ms(3), vec![late.address.clone()]), (Duration::ZERO, Vec::new())] {
+            move_away(pool, &late.process().name, delay);
+            let status = mender::admin::status(pool.operator(), &pool.addresses()).await;
+            let slow = status.map_err(|error| error.to_string())?.slow_boxes;
+            require(slow.iter().map(|it| &it.address).eq(&expected), &format!("status names {slow:?}"))?;
+        }
+        Ok(())
     });
 }
