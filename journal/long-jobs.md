@@ -5,7 +5,7 @@
 The entry below was written for d7466306, and its figures are from there. Its threads for `export`, `import` and `upgrade`, its giving way and `--resume` were taken. The rest was not:
 
 - **The shortcut that reads many records in one step** was built on another agreement. Here a read may have to heed a commit note or end a view, so it needs an argument of its own.
-- Merged marks, threads for `check`, and the 1,024 grains belong to the work on scale.
+- The 1,024 grains. Merged marks and the warning came later, with `init --prepare`.
 
 Three things were added on the way:
 

@@ -7,7 +7,7 @@ use std::path::Path;
 
 /// Replaces the file at `path`, or the one that it links to, atomically and durably. Only its owner can read a new
 /// file. One that is replaced can be read by the same users as before, whoever runs this.
-pub(crate) fn write_private(path: &Path, text: &str) -> io::Result<()> {
+pub fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let draft = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;

@@ -225,3 +225,18 @@ fn whole_nonce(segment: u32) -> u32 {
 fn list_checksum(geometry: &Geometry, segment: u32, nonce: u32, free_bytes: u32, listed: &[u8]) -> u64 {
     checksum(checksum_words(geometry.seed, [segment, nonce, free_bytes].map(u64::from)), listed)
 }
+
+#[test]
+fn the_largest_segment_lists_all_the_holes_among_small_records() {
+    let geometry = Geometry {
+        hash_key: [0; 2],
+        seed: 0,
+        partitions: 1,
+        buckets_per_partition: 1,
+        arrays: 1,
+        segment_bytes: 8 << 20,
+    };
+    let mut holes = Vec::from_iter((0..8000).map(|nth| Hole { offset: nth * 1040, bytes: 208 }));
+    let (ready, list) = Segment::offering(&geometry, 0, Tier::Put, 0, &mut holes);
+    assert_eq!(ready.holes(&geometry, 0, &list), Some(holes));
+}

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use fabric::{Broken, Flush, Link};
 use layout::{Plan, Segment, Tier, room_in};
 
-use crate::sweep::{Marks, segment_table};
+use crate::sweep::{Breather, Marks, segment_table};
 
 const SEGMENTS_PER_EXCHANGE: usize = 64;
 
@@ -21,13 +21,14 @@ pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harve
     let table = segment_table(link, plan).await?;
     let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
     let mut unused_bytes = plan.capacity_bytes().saturating_sub(marks.live_bytes);
-    let mut found = Vec::new();
+    let (mut found, mut breather) = (Vec::new(), Breather::default());
     for (segment, &word) in (0u32..).zip(&table) {
         let aside =
             segment.checked_sub(marks.first).and_then(|index| marks.segments.get_mut(index as usize)?.take());
         match (aside, Segment::from_word(word)) {
             // A ready segment stays on the free list while it is swept. If its word is the same, nobody has used it.
             (Some(mut aside), _) if aside.word == word => {
+                breather.before(aside.marks(), link).await?;
                 let mut holes = aside.holes(geometry.segment_bytes);
                 let free_bytes = holes.iter().map(|hole| hole.bytes).sum();
                 let room_bytes: u64 = holes.iter().map(|hole| room_in(hole.bytes)).sum();

@@ -190,6 +190,9 @@ pub fn of_meta(reports: &[meta::BoxReport], trend: &mut Trend) -> Vec<Family> {
         each("last_sweep_seconds", Gauge, "How long the last sweep took", |report| {
             report.last_sweep.as_secs_f64()
         }),
+        each("sweep_strain", Gauge, "The share of the room that writes take during one sweep", |report| {
+            f64::from(report.strain.percent) / 100.0
+        }),
         Family {
             name: "until_full_seconds",
             kind: Gauge,

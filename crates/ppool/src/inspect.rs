@@ -259,6 +259,7 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             "FULL      {address} has no room for puts; unless it is catching up on deletes, delete keys or add a box"
         )?;
     }
+    crate::sweepers::warn(output, &status.boxes)?;
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times")?;
     writeln!(

@@ -33,8 +33,7 @@ pub struct Threads {
 
 impl Threads {
     pub fn fitting(self, keys: u64, boxes: usize) -> usize {
-        let most =
-            thread::available_parallelism().map_or(1, usize::from).min(boxes * THREADS_PER_BOX_MAX).max(1);
+        let most = crate::machine::cores().min(boxes * THREADS_PER_BOX_MAX).max(1);
         self.threads.map_or(((keys / KEYS_PER_THREAD_MIN) as usize).clamp(1, most), usize::from)
     }
 }

@@ -1,16 +1,14 @@
-//! `box`, `meta` and `mender`: the nodes one by one. Each runs until it is killed.
+//! `box` and `mender`: nodes one by one. Each runs until it is killed.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fabric::Host;
 use mender::catalog::{self, EtcdConfig, EtcdLogin};
 use mender::{Catalog, Mender};
-use meta::Meta;
 
 use crate::gauges;
 use crate::options::{PoolPath, parse_seconds, parse_size};
@@ -44,8 +42,8 @@ pub struct BoxArgs {
     populate: bool,
     /// Do not reserve the region's disk space. The box dies if the disk fills
     // Gain, not measured: the region takes disk space only as it is used. Off, because a full disk then kills the box.
-    // Turn it on for trials with regions larger than the disk. No journal entry; SCALE.md has a run with sparse boxes
-    // of 1.5 TB.
+    // Turn it on for trials with regions larger than the disk. journal/earlier-runs-at-scale.md has a run with sparse
+    // boxes of 1.5 TB.
     #[arg(long)]
     sparse: bool,
     /// Sleep between frames even while cores are idle, which saves CPU and adds latency
@@ -90,28 +88,11 @@ pub struct BoxArgs {
 }
 
 #[derive(clap::Args)]
-pub struct MetaArgs {
-    #[command(flatten)]
-    pool: PoolPath,
-    /// Serve Prometheus metrics here. A bare port means loopback
-    // Gain, not measured: the alerts and the dashboard of deploy/. Off, as the port has no password. Turn it on where
-    // Prometheus watches the pool. No journal entry; see docs/operations.md and SECURITY.md.
-    #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
-    metrics: Option<SocketAddr>,
-    /// Threads that share the boxes out. Each scans up to four at a time
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
-    threads: u16,
-    /// The memory for one scan, which needs 8 bytes for each record. A box with more takes several [default: 128M]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    scan_memory: Option<u64>,
-}
-
-#[derive(clap::Args)]
 pub struct MenderArgs {
     #[command(flatten)]
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
-    // As meta's --metrics above. A mender then also compares replicas, and reads 1.5 MB every ten seconds for that
+    // As meta's --metrics. A mender then also compares replicas, and reads 1.5 MB every ten seconds for that
     // (journal/bug-status-and-check-say-too-much.md).
     #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
@@ -177,7 +158,7 @@ pub fn run_box(args: BoxArgs) -> Result<()> {
 }
 
 /// Starts one more thread of this node, with a host of its own.
-fn spawn(
+pub fn spawn(
     name: String,
     pool: &PoolPath,
     run: impl AsyncFnOnce(Rc<dyn Host>, &[String]) + Send + 'static,
@@ -191,44 +172,6 @@ fn spawn(
         pool.with_host(run).expect("the first thread can use the same pool file");
     };
     Ok(std::thread::Builder::new().name(name).spawn(work).map(drop)?)
-}
-
-pub fn run_meta(args: MetaArgs) -> Result<()> {
-    let threads = usize::from(args.threads);
-    let config_of = |thread| {
-        let config = meta::Config { share: meta::Share { thread, threads }, ..meta::Config::default() };
-        meta::Config {
-            marks_max: args.scan_memory.map_or(config.marks_max, |bytes| bytes as usize / 8),
-            ..config
-        }
-    };
-    let others = Arc::new(Mutex::new(vec![Vec::new(); threads]));
-    for thread in 1..threads {
-        let (config, others) = (config_of(thread), others.clone());
-        spawn(format!("sweeper{thread}"), &args.pool, async move |host, addresses| {
-            let meta = Meta::new(host.clone(), addresses, config);
-            let keep_reporting = async {
-                loop {
-                    others.lock().expect("a panic aborts")[thread] = meta.report();
-                    host.sleep(gauges::REFRESH).await;
-                }
-            };
-            futures::join!(meta.run(), keep_reporting);
-        })?;
-    }
-    args.pool.with_host(async |host, addresses| {
-        let meta = Meta::new(host, addresses, config_of(0));
-        let (observed, mut trend) = (meta.clone(), gauges::Trend::default());
-        gauges::publish(args.metrics, args.pool.load()?, move || {
-            let reports = [observed.report(), others.lock().expect("a panic aborts").concat()].concat();
-            let mut families = gauges::of_meta(&reports, &mut trend);
-            families.push(gauges::of_clock(observed.clock_disagrees()));
-            families
-        })?;
-        tracing::info!(boxes = addresses.len(), "meta is running");
-        meta.run().await;
-        Ok(())
-    })
 }
 
 fn etcd_login((user, file): (String, PathBuf)) -> Result<EtcdLogin> {

@@ -36,7 +36,7 @@ pub use compare::{Comparison, compare};
 pub use deadlock::{deadlock, recover_map};
 pub use disks::{Trusted, doubted_disks, trust_disk};
 pub use finish_init::finish_init;
-pub use init::{init, init_with};
+pub use init::{Draft, init, init_drafted, init_with, prepare};
 pub use jobs::{JobKind, JobStatus};
 pub use remnants::give_up;
 pub use renew::{finish_renewal, renew};

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::common::{Error, PATIENCE, visit};
 use super::finish_init::finish_init;
-use super::init::{first_map, geometry_for, keys_of, write_all_but_labels};
+use super::init::{Draft, first_map, keys_of, write_all_but_labels};
 use crate::boxes::session::{Identity, Session};
 use crate::setback::Setback;
 
@@ -110,7 +110,7 @@ async fn carry_out(
         let map = match plan.take().filter(|(_, of)| *of == greetings) {
             Some((map, _)) => map,
             None => {
-                let geometry = geometry_for(host, &greetings[..boxes.len()], Some(erasure.keys));
+                let geometry = Draft::new(host, Some(erasure.keys)).geometry(&greetings[..boxes.len()]);
                 first_map(host, boxes, witnesses, greetings.clone(), geometry, erasure.first_version)?
             }
         };
@@ -126,7 +126,7 @@ async fn carry_out(
         let sessions = Vec::from_iter(held.into_iter().map(|(session, _)| session));
         if are_erased {
             try_join_all(sessions.iter().map(Session::clear_scratch)).await?;
-            write_all_but_labels(&map, &sessions).await?;
+            write_all_but_labels(&map, &sessions, Default::default()).await?;
             label_first(host, &map, &sessions[0]).await?;
             return label_the_rest(host, boxes).await;
         }

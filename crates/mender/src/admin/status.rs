@@ -6,6 +6,7 @@ use std::rc::Rc;
 use fabric::{Broken, ConnectError, Flush, Host, Link};
 use futures::future::join_all;
 use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier, WitnessBox};
+use meta::Strain;
 use meta::sweep::segment_table;
 use protocol::{BoxSet, Replica};
 use replica::{Outlook, board};
@@ -94,6 +95,9 @@ pub struct BoxStatus {
     /// `None` if its space could not be read.
     pub room_bytes: Option<u64>,
     pub leases: u32,
+    /// These two are meta's [`Strain`].
+    pub sweep_strain_percent: u16,
+    pub scans_per_sweep: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -273,19 +277,23 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         free_list_bytes: 0,
         room_bytes: None,
         leases: 0,
+        sweep_strain_percent: 0,
+        scans_per_sweep: 0,
     };
     let look = async |link: &Link| {
         let admitted = member.admits(link.greeting().boot) && board::shown(link).await.ok()?.is_open();
         let (Some(plan), true) = (map.geometry.plan(member.region_bytes), admitted) else {
             return Some(None);
         };
+        let strain = link.read(layout::Scratch::of(link.greeting()).strain, 8, fabric::Flush::No);
         let holders = board::holders(link).await.ok()?;
+        let strain = Strain::from_word(strain.word().await.ok()?);
         let table = match visit(host, link, segment_table(link, &plan)).await {
             // Living servers have every lease slot. The box is up, but its space cannot be read.
             Err(Error::Refused(_)) => Vec::new(),
             table => table.ok()?,
         };
-        Some(Some((plan, holders, table)))
+        Some(Some((plan, holders, table, strain)))
     };
     let link = match host.connect(&member.address).await {
         Ok(link) => link,
@@ -295,8 +303,9 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
     match host.unless_silent(&link, PATIENCE, look(&link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
-        Some(Some((plan, holders, table))) => {
+        Some(Some((plan, holders, table, strain))) => {
             status.state = BoxState::Up;
+            (status.sweep_strain_percent, status.scans_per_sweep) = (strain.percent, strain.scans);
             status.replicas_active = map
                 .replicas_on(box_id)
                 .filter(|&(id, replica, _)| map.partition(id).membership.active().contains(replica))

@@ -68,6 +68,55 @@ fn the_slower_of_two_inits_leaves_the_pool_alone() {
     assert!(slower.unwrap_err().to_string().contains("already holds data"));
 }
 
+/// Three empty boxes, and a draft in each of the `files`.
+fn drafted(files: &[&str]) -> (Pool, [String; 3]) {
+    let mut pool = Pool::unstarted(scratch());
+    let addresses = [free_address(), free_address(), free_address()];
+    pool.run(&["init", "--write-only", &addresses[0], &addresses[1], &addresses[2]]);
+    for file in files {
+        pool.run(&["init", "--write-only", "--keys", "5000", "--draft", &pool.path(file)]);
+    }
+    for (index, address) in addresses.iter().enumerate() {
+        pool.spawn_box(&format!("box{index}"), address);
+    }
+    (pool, addresses)
+}
+
+#[test]
+fn init_keeps_only_an_index_that_was_prepared_from_its_own_draft() {
+    let (pool, addresses) = drafted(&["draft", "other"]);
+    let [draft, other, copy] = ["draft", "other", "copy"].map(|name| pool.path(name));
+    fs::copy(&draft, &copy).unwrap();
+    for (draft, index) in [(&draft, 0), (&draft, 1), (&other, 1)] {
+        pool.run(&["init", "--draft", draft, "--prepare", &addresses[index]]);
+    }
+    refuses(&mut pool.command(&["init", "--write-only", "--draft", &draft]), "exists");
+    refuses(&mut pool.command(&["init", "--draft", &draft, "--keys", "9"]), "other --keys");
+    refuses(&mut pool.command(&["init", "--draft", &draft, "--prepare", &free_address()]), "has no box");
+    assert!(pool.run(&["init", "--draft", &draft]).starts_with("1 boxes were prepared"));
+    refuses(&mut pool.command(&["init", "--draft", &draft]), "cannot use the draft");
+    refuses(&mut pool.command(&["init", "--draft", &copy, "--prepare", &addresses[0]]), "holds data");
+    pool.assert_sound();
+}
+
+#[test]
+fn a_meta_that_is_given_a_box_leaves_the_others_to_the_next() {
+    let (mut pool, addresses) = drafted(&[]);
+    pool.run(&["init"]);
+    refuses(&mut pool.command(&["meta", "--only", &free_address()]), "has no box");
+    let sweeps = |meta: &str, address: &str| {
+        let is_its = |line: &str| line.starts_with("ppool_live_bytes") && line.contains(address);
+        scrape(meta).is_some_and(|page| page.lines().any(is_its))
+    };
+    let metas = [free_address(), free_address()];
+    for (index, meta) in metas.iter().enumerate() {
+        let mut command = pool.command(&["meta", "--only", &addresses[index], "--metrics", meta]);
+        pool.spawn(&format!("meta{index}"), &mut command);
+        eventually("its box is swept", || sweeps(meta, &addresses[index]));
+    }
+    assert!(!sweeps(&metas[0], &addresses[1]) && !sweeps(&metas[0], &addresses[2]));
+}
+
 #[test]
 fn a_mender_that_outlives_its_pool_mends_the_next() {
     let mut pool = Pool::start(&[]);

@@ -29,6 +29,20 @@ fn a_pool_is_overwritten_ten_times() {
 }
 
 #[test]
+fn status_names_a_meta_that_lacks_the_memory_for_a_single_scan() {
+    let mut pool = Pool::start(&[]);
+    pool.redis().write(0..3000, 0, 300);
+    pool.redis().delete((0..3000).step_by(2));
+    eventually("a sweep has taken one scan", || pool.status()["boxes"][0]["scans_per_sweep"] == 1);
+    pool.kill("meta0");
+    pool.spawn("cramped", &mut pool.command(&["meta", "--scan-memory", "4K"]));
+    eventually("status warns", || pool.run(&["status"]).contains("times for one sweep"));
+    pool.kill("cramped");
+    pool.revive("meta0");
+    eventually("the warning ends", || !pool.run(&["status"]).contains("SWEEPS"));
+}
+
+#[test]
 fn a_full_pool_refuses_writes_serves_gets_and_deletes_reopens_and_recovers() {
     let mut pool = Pool::start(&["--box-size", "32M"]);
     let mut redis = pool.redis();
