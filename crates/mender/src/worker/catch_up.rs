@@ -2,14 +2,17 @@
 //!
 //! Most buckets are passed on their slots alone, which are read in bulk. So a box that comes back with its own disk
 //! reads a record only where something has changed. Replicas of one partition that catch up together share that reading.
+//! Where a replica has nothing yet, as in a rebuild, one step [copies many buckets](recover::copy_many).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Geometry, Head, SLOT_BYTES, Tier};
 use protocol::{CatchUp, Covered, Passed, Replica, ReplicaSet};
+use replica::bulk::BULK_RECORD_BYTES_MAX;
 use replica::recover::{self, Finding, Progress};
 use replica::{Error, Fault, Node, Retry, Slots, Step};
 
@@ -25,6 +28,8 @@ const BUCKET_BYTES: u64 = 1024;
 const EXTERNAL_BYTES_GUESS: u64 = 8 << 10;
 /// A replica shares a walk as long as it has no more to copy than a survey reads.
 const BACKLOG_BYTES_MAX: u64 = SLOTS_PER_SURVEY as u64 * 3 * SLOT_BYTES as u64;
+/// One step copies records of about this size in all.
+const COPY_BYTES_MAX: u64 = 128 << 10;
 
 /// Why a walk has ended early.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -51,6 +56,15 @@ struct Size {
     record_bytes: u64,
     /// Some of its values lie outside its record.
     has_external: bool,
+}
+
+/// The buckets that one step is to copy.
+#[derive(Default)]
+struct Load {
+    offsets: Vec<u32>,
+    record_bytes: u64,
+    /// The likely size of the values that lie outside those records.
+    outside_bytes: u64,
 }
 
 /// One task's part in a walk.
@@ -183,14 +197,19 @@ impl Walk<'_> {
         slots: &Slots,
         mut findings: Vec<Finding>,
     ) -> Result<Vec<Passed>, Stop> {
+        let mut is_swapped = vec![false; findings.len()];
+        for (offset, finding) in self.copy_in_bulk(leg, first, slots, &findings).await {
+            (findings[offset as usize], is_swapped[offset as usize]) = (finding, true);
+        }
         let lagging = (0..).zip(&mut findings).filter_map(|(offset, finding)| {
+            let surveyed = Some((slots, offset)).filter(|_| !is_swapped[offset as usize]);
             let size = match *finding {
                 Finding::Passed(_) => return None,
                 Finding::MayLackNote => Size::default(),
                 Finding::Lags => size_of_bucket(&self.node.geometry, slots, offset),
             };
             Some(async move {
-                let passed = self.pass(leg, first, (slots, offset), size).await;
+                let passed = self.pass(leg, first + offset, surveyed, size).await;
                 passed.map(|passed| *finding = Finding::Passed(passed))
             })
         });
@@ -200,6 +219,68 @@ impl Walk<'_> {
             Finding::MayLackNote | Finding::Lags => unreachable!("each has had its step"),
         };
         Ok(findings.into_iter().map(proof).collect())
+    }
+
+    /// Copies the small states that the leg's replica lacks altogether. Returns what is now known of each bucket that it has swapped.
+    async fn copy_in_bulk(
+        &self,
+        leg: &Leg,
+        first: u32,
+        slots: &Slots,
+        findings: &[Finding],
+    ) -> Vec<(u32, Finding)> {
+        let mut loads: Vec<Load> = Vec::new();
+        for (offset, _) in (0..).zip(findings).filter(|(_, it)| matches!(it, Finding::Lags)) {
+            let Size { record_bytes, has_external } = size_of_bucket(&self.node.geometry, slots, offset);
+            let is_empty =
+                slots.of(leg.task.catch_up.target(), offset).is_some_and(|it| Head::is_folded(it.head));
+            if !is_empty || !(1..=BULK_RECORD_BYTES_MAX.into()).contains(&record_bytes) {
+                continue;
+            }
+            if loads.last().is_none_or(|it| it.record_bytes + it.outside_bytes >= COPY_BYTES_MAX) {
+                loads.push(Load::default());
+            }
+            let load = loads.last_mut().expect("there is one");
+            load.offsets.push(offset);
+            load.record_bytes += record_bytes;
+            load.outside_bytes += if has_external { record_bytes } else { 0 };
+        }
+        let copy = |load| self.copy(leg, first, (slots, findings.len() as u32), load);
+        join_all(loads.into_iter().map(copy)).await.into_iter().flatten().collect()
+    }
+
+    /// Whatever fails is left to each bucket's own step, which can tell why.
+    async fn copy(
+        &self,
+        leg: &Leg,
+        first: u32,
+        (slots, count): (&Slots, u32),
+        load: Load,
+    ) -> Vec<(u32, Finding)> {
+        let Load { mut offsets, record_bytes, outside_bytes } = load;
+        self.window.pay(record_bytes + outside_bytes).await;
+        let outside_bytes = 2 * outside_bytes + if outside_bytes > 0 { EXTERNAL_BYTES_GUESS } else { 0 };
+        let _room = self.window.enter(record_bytes + outside_bytes).await;
+        let (catch_up, mut swapped) = (&leg.task.catch_up, Vec::with_capacity(offsets.len()));
+        let attempt = async |step: &Step| {
+            if !leg.is_wanted(step) {
+                return Ok(());
+            }
+            step.insist_on(catch_up.target().into());
+            let fresh = if slots.are_current(step) { None } else { Some(step.survey(count).await) };
+            let (slots, limits) = (fresh.as_ref().unwrap_or(slots), (leg.tier(step), outside_bytes as usize));
+            let found = |offset, finding| swapped.push((offset, finding));
+            match recover::copy_many(step, catch_up, (slots, &offsets), limits, found).await {
+                // Room is on its way.
+                Err(fault @ Fault::NoSpace { .. }) if !fault.is_drought() => {
+                    offsets.retain(|&offset| swapped.last().is_none_or(|&(last, _)| offset > last));
+                    Err(fault)
+                }
+                _ => Ok(()),
+            }
+        };
+        let _ = Box::pin(self.retry(first).run(attempt)).await;
+        swapped
     }
 
     /// Reads the slots of `count` buckets from `first` on.
@@ -236,15 +317,15 @@ impl Walk<'_> {
         Box::pin(self.retry(first).run(read)).await
     }
 
-    /// Passes the bucket that is `offset` places after the `first` of some `slots`.
+    /// Passes one bucket, and first its child if it is splitting.
     async fn pass(
         &self,
         leg: &Leg,
-        first: u32,
-        (slots, offset): (&Slots, u32),
+        index: u32,
+        surveyed: Option<(&Slots, u32)>,
         size: Size,
     ) -> Result<Passed, Stop> {
-        let bucket = Bucket { partition: leg.task.partition, index: first + offset };
+        let bucket = Bucket { partition: leg.task.partition, index };
         // The parent's step would have to bring the child, and could take neither the time nor the room for a large one.
         if let Some(child) = self.node.map().child(bucket) {
             match Box::pin(self.pass_bucket(leg, child.index, None, Size::default())).await {
@@ -252,7 +333,7 @@ impl Walk<'_> {
                 Err(stop) => return Err(stop),
             }
         }
-        self.pass_bucket(leg, bucket.index, Some((slots, offset)), size).await
+        self.pass_bucket(leg, index, surveyed, size).await
     }
 
     /// `surveyed` are its slots, if they have been read.

@@ -34,9 +34,22 @@ impl Slots {
 
     /// Those of the bucket that is `offset` places after the first.
     pub fn at(&self, offset: u32) -> impl Iterator<Item = (Replica, Slot)> + Clone {
-        let start = offset as usize * SLOT_BYTES;
-        let slot = move |replica| Some((replica, Slot::from_bytes(&self.bytes[replica].as_ref()?[start..])));
-        Replica::ALL.into_iter().filter_map(slot)
+        Replica::ALL.into_iter().filter_map(move |replica| Some((replica, self.of(replica, offset)?)))
+    }
+
+    /// One replica's.
+    pub fn of(&self, replica: Replica, offset: u32) -> Option<Slot> {
+        Some(Slot::from_bytes(&self.bytes[replica].as_ref()?[offset as usize * SLOT_BYTES..]))
+    }
+
+    /// Whether they were read in the era of `step`, which may then follow their heads.
+    pub fn are_current(&self, step: &Step) -> bool {
+        self.era.as_ptr() == Rc::as_ptr(step.era())
+    }
+
+    /// Whether each replica that has answered has also given its notes.
+    pub fn have_notes(&self) -> bool {
+        self.replicas().iter().all(|replica| self.notes[replica].is_some())
     }
 
     /// What those slots say by themselves, given the step that read them. `None` if one has no summary.
@@ -105,7 +118,7 @@ impl Step {
     /// Reads the notes of the `count` buckets whose `slots` the step has read. Returns whether each replica has answered.
     pub async fn add_notes(&self, slots: &mut Slots, count: u32) -> bool {
         self.hear_notes(self.ask_notes(slots.replicas(), count), slots).await;
-        slots.replicas().iter().all(|replica| slots.notes[replica].is_some())
+        slots.have_notes()
     }
 
     fn ask_notes(&self, replicas: ReplicaSet, count: u32) -> Vec<(Replica, Vec<Reads>)> {
@@ -137,7 +150,7 @@ impl Step {
     /// Takes the slots at `offset` for this bucket's answers, as if this step had asked for them. That saves a round trip.
     /// It does nothing if they are from another era, or one of them has no summary.
     pub fn recall(&self, slots: &Slots, offset: u32) {
-        let is_current = slots.era.as_ptr() == Rc::as_ptr(self.era());
+        let is_current = slots.are_current(self);
         for replica in Replica::ALL.into_iter().filter(|_| is_current) {
             slots.words(replica, offset).into_iter().for_each(|words| self.note_words(replica, words));
         }

@@ -1,10 +1,12 @@
 //! Carrying out what [`protocol::recovery`] decides, for one bucket.
 
+mod copy;
 pub(crate) mod refill;
 
 use layout::Tier;
 use protocol::{CatchUp, Heard, Need, Notes, Passed, Rank, Repair, Replica, ReplicaSet, Stuck, Vote};
 
+pub use self::copy::copy_many;
 pub use self::refill::{refill_notes, take_notes};
 use crate::agreement::write::{Plan, advance, reach};
 use crate::agreement::{commit_note, twin};

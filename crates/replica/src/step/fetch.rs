@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fabric::Flush;
 use futures::future::try_join_all;
 use layout::{Blob, Entry, Head, Header, Parsed, PieceList, SLOT_BYTES, Scratch, Slot, Summary};
-use protocol::{Answer, Rank, Remains, Replica, ReplicaSet};
+use protocol::{Answer, Group, Rank, Remains, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
 use crate::space::pieces::PieceReader;
@@ -19,12 +19,16 @@ impl Step {
     pub fn holder(&self, rank: Rank) -> Result<(Replica, Summary), Fault> {
         let sights = self.sights.borrow();
         let at_rank = |replica| Some((replica, sights[replica].summary.filter(|it| it.rank() == rank)?));
-        let merit = |&(replica, _): &(Replica, Summary)| {
-            let [_, second] = self.group().followers(rank.view);
-            let follows = replica != self.group().primary(rank.view);
-            (replica == second, self.route(replica).is_ok(), follows)
-        };
+        let merit = |&(replica, _): &(Replica, Summary)| self.merit(self.group(), replica, rank);
         Replica::ALL.into_iter().filter_map(at_rank).max_by_key(merit).ok_or(Fault::Raced)
+    }
+
+    /// Of the replicas that hold the state at `rank` in some bucket's `group`, the [holder](Step::holder) has the most.
+    #[inline]
+    pub(crate) fn merit(&self, group: Group, replica: Replica, rank: Rank) -> (bool, bool, bool) {
+        let [_, second] = group.followers(rank.view);
+        let follows = replica != group.primary(rank.view);
+        (replica == second, self.route(replica).is_ok(), follows)
     }
 
     /// The replica to ask first for the values of the state at `rank`.

@@ -5,6 +5,7 @@
 //! space, or it would hold up the very sweep that it waits for.
 
 pub(crate) mod ahead;
+pub mod bulk;
 pub(crate) mod claim;
 pub mod cut;
 pub(crate) mod fetch;
