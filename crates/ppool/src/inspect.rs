@@ -50,6 +50,14 @@ pub struct CheckArgs {
     // journal entry covers the flag; docs/operations.md does.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    threads: crate::job::Threads,
+    /// Note in this file which partitions are sound, and pass over those that a check which has stopped has noted there. It is
+    /// removed at the end
+    // It gains the time of the earlier run. Off, as damage since then goes unseen in those partitions. Use it where a check
+    // takes long. See journal/copying-in-bulk.md.
+    #[arg(long, value_name = "FILE")]
+    resume: Option<std::path::PathBuf>,
 }
 
 pub fn status(args: StatusArgs) -> Result<ExitCode> {
@@ -316,8 +324,8 @@ fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> 
 }
 
 pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    let mut report = crate::checking::check(&args.pool, args.threads, args.resume.as_deref())?;
     let report = args.pool.operate(async |host, addresses| {
-        let mut report = admin::check(host.clone(), addresses).await?;
         if report.unreachable_boxes > 0
             && let Ok(status) = admin::status(host.clone(), addresses).await
         {

@@ -3,10 +3,12 @@
 use std::ops::Add;
 use std::time::Duration;
 
-use layout::{Entry, PartitionId};
+use layout::{Bucket, Entry, PartitionId};
+use protocol::Replica;
+use replica::{Fault, Step};
 
 use crate::error::Error;
-use crate::intents::meet::Janitor;
+use crate::intents::meet::{Errand, Janitor};
 use crate::scan::{self, Position};
 
 /// Keys that are stored, expired or not.
@@ -16,6 +18,18 @@ pub struct KeyCount {
     pub listed: u64,
     /// The nodes of large collections.
     pub hidden: u64,
+}
+
+impl KeyCount {
+    /// Those among the values of a committed state that are at home in its bucket.
+    pub fn of<'a>(values: impl IntoIterator<Item = &'a Entry>) -> KeyCount {
+        let keys = values.into_iter().filter(|entry| entry.part == 0 && !entry.is_overflow_flag());
+        let one = |entry: &Entry| KeyCount {
+            listed: (!entry.is_hidden()).into(),
+            hidden: entry.is_hidden().into(),
+        };
+        keys.map(one).fold(KeyCount::default(), KeyCount::add)
+    }
 }
 
 impl Add for KeyCount {
@@ -37,14 +51,21 @@ impl Janitor {
     ) -> Result<(KeyCount, Option<u64>), Error> {
         let cursor = cursor.unwrap_or(Position::start_of(partition.0).to_cursor());
         let deadline = self.0.host().now() + timeout;
-        let (next, counts) =
-            scan::page(&self.0, cursor, usize::MAX, deadline, async |_, _, entries: Vec<Entry>| {
-                let keys = entries.iter().filter(|entry| entry.part == 0 && !entry.is_overflow_flag());
-                let hidden = keys.clone().filter(|entry| entry.is_hidden()).count() as u64;
-                Ok(vec![KeyCount { listed: keys.count() as u64 - hidden, hidden }])
-            })
-            .await?;
+        let (next, counts) = scan::page(&self.0, cursor, usize::MAX, deadline, count).await?;
         let next = (Position::of_cursor(next).bucket.index > 0).then_some(next);
         Ok((counts.into_iter().fold(KeyCount::default(), KeyCount::add), next))
     }
+
+    /// What a page would count in one bucket. Such counts add up only while the partition neither splits nor has doubled.
+    pub async fn count_keys_in(&self, bucket: Bucket, timeout: Duration) -> Result<KeyCount, Error> {
+        let errand = Errand::for_reader(&self.0, self.0.host().now() + timeout);
+        Ok(scan::list_bucket(errand, bucket, &count)
+            .await?
+            .into_iter()
+            .fold(KeyCount::default(), KeyCount::add))
+    }
+}
+
+async fn count(_: &Step, _: Replica, values: Vec<Entry>) -> Result<Vec<KeyCount>, Fault> {
+    Ok(vec![KeyCount::of(&values)])
 }

@@ -7,61 +7,102 @@ use futures::{StreamExt, stream};
 use layout::{Bucket, Entry, PartitionId, ValueKind};
 use protocol::{Replica, ReplicaSet};
 use replica::{Error, Fault, Node, Retry, Step, register};
+use serde::{Deserialize, Serialize};
 
+use super::check_bulk::pass_those_at_rest;
 use super::check_report::Findings;
 use super::common::PATIENCE;
 use crate::repair::salvage::survey;
 use crate::repair::wreck::can_judge;
-use crate::worker::scrub::{Depth, Row, positions, read_run_on};
+use crate::worker::scrub::{Depth, Row, positions, read_rows, run_length};
 
 /// Long enough to hang up on a box that has frozen, and to go on without it.
 pub const BUCKET_PATIENCE: Duration = Duration::from_secs(8);
 const BUCKETS_IN_FLIGHT_MAX: usize = 128;
+/// With more buckets that need a reader, a partition is counted by a scan.
+const UNCOUNTED_MAX: usize = 64 << 10;
 
 /// One walk over a partition.
 pub struct Walk {
-    pub partition: PartitionId,
+    pub(super) partition: PartitionId,
     /// That of the partition when the walk began.
-    level: u8,
-    pub found: Findings,
+    pub(super) level: u8,
+    pub(super) found: Findings,
+    /// `None` unless it has read every replica, of a partition that was not splitting.
+    pub(super) census: Option<Census>,
+}
+
+/// The keys in the buckets that are [at rest](super::check_bulk), and the other buckets that have been written.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Census {
+    pub listed: u64,
+    pub hidden: u64,
+    pub uncounted: Vec<u32>,
 }
 
 impl Walk {
-    pub async fn over(node: &Rc<Node>, partition: PartitionId) -> Walk {
-        let level = node.map().partition(partition).growth.level();
-        let mut found = Findings::default();
-        if let Err(error) = walk(node, partition, &mut found).await {
+    /// `after_run` is told how many keys each run of buckets had, and how long it took.
+    pub(super) async fn over(
+        node: &Rc<Node>,
+        partition: PartitionId,
+        after_run: &impl AsyncFn(u64, Duration),
+    ) -> Walk {
+        let growth = node.map().partition(partition).growth;
+        let (level, mut found) = (growth.level(), Findings::default());
+        let mut census = (!growth.is_splitting()).then(Census::default);
+        if let Err(error) = walk(node, partition, (&mut found, &mut census), after_run).await {
             found.is_partial = true;
             found.problems.push(format!("partition {} could not be read to its end: {error}", partition.0));
         }
-        Walk { partition, level, found }
+        let census = census.filter(|_| !found.is_partial);
+        Walk { partition, level, found, census }
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.partition
     }
 
     /// Whether the partition has buckets that it did not have when the walk began.
-    pub fn is_outgrown(&self, node: &Node) -> bool {
+    pub(super) fn is_outgrown(&self, node: &Node) -> bool {
         node.map().partition(self.partition).growth.level() != self.level
     }
 }
 
-async fn walk(node: &Rc<Node>, partition: PartitionId, found: &mut Findings) -> Result<(), Error> {
+async fn walk(
+    node: &Rc<Node>,
+    partition: PartitionId,
+    (found, census): (&mut Findings, &mut Option<Census>),
+    after_run: &impl AsyncFn(u64, Duration),
+) -> Result<(), Error> {
     let mut cursor = Bucket { partition, index: 0 };
-    loop {
-        let (run, next) = read_run_on(node, cursor, ReplicaSet::EMPTY, Depth::Deep, BUCKET_PATIENCE).await;
-        let (read, mut rows) = run?;
+    while let count @ 1.. = run_length(node, cursor) {
+        let began = node.context.host.now();
+        let read_run = async |step: &Step| {
+            let (read, mut rows) = read_rows(step, count, ReplicaSet::EMPTY, Depth::Deep).await?;
+            rows.retain(|row| row.deserves_visit(&node.geometry, Depth::Deep));
+            Ok((read, pass_those_at_rest(step, &mut rows).await, rows))
+        };
+        let (read, at_rest, rows) = Retry::mending(node, cursor, BUCKET_PATIENCE).run(read_run).await?;
         let group = node.map().group(cursor);
         // Without a quorum no bucket can be judged. A replica that moves in is not read, and must not make it seem so.
         found.is_partial |=
             !read.includes(group.members() & positions()) || !group.is_quorum(read.with(Replica::Incoming));
-        rows.retain(|row| row.deserves_visit(&node.geometry, Depth::Deep));
+        found.buckets_with_roots.extend(at_rest.buckets_with_roots);
+        census.take_if(|it| read != positions() || it.uncounted.len() > UNCOUNTED_MAX);
+        if let Some(census) = census {
+            census.listed += at_rest.keys.listed;
+            census.hidden += at_rest.keys.hidden;
+            census.uncounted.extend(rows.iter().map(|row| row.bucket.index));
+        }
+        let keys = at_rest.keys.listed + rows.len() as u64;
         let mut visits = stream::iter(rows).map(|row| visit(node, row)).buffered(BUCKETS_IN_FLIGHT_MAX);
         while let Some(in_bucket) = visits.next().await {
             found.add(in_bucket?);
         }
-        if next.index == 0 {
-            return Ok(());
-        }
-        cursor = next;
+        after_run(keys, node.context.host.now() - began).await;
+        cursor.index += count;
     }
+    Ok(())
 }
 
 async fn visit(node: &Rc<Node>, row: Row) -> Result<Findings, Error> {

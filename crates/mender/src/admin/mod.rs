@@ -3,6 +3,8 @@
 mod catalog;
 mod check;
 mod check_buckets;
+mod check_bulk;
+mod check_progress;
 mod check_report;
 mod clocks;
 mod collections;
@@ -27,7 +29,9 @@ mod status;
 
 pub use catalog::catalog_failure;
 pub(crate) use catalog::report_failures;
-pub use check::check;
+pub use check::{BoxCheck, Checker, check};
+pub use check_buckets::Walk;
+pub use check_progress::SoundWalk;
 pub use check_report::CheckReport;
 pub(crate) use common::visit;
 pub use common::{Error, greeting_if_empty, require_empty};

@@ -21,7 +21,7 @@ use crate::worker::bear::{self, Brood};
 use crate::worker::cap::{Debt, Work, is_capped};
 use crate::worker::scrub::positions;
 
-/// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time.
+/// A call that needs an unborn child waits for its birth. So only about this many are unborn at a time on one box.
 const CHILDREN_AT_ONCE: u32 = 256 << 10;
 /// The leader checks this many partitions' children at a time.
 const PARTITIONS_AT_ONCE: usize = 4;
@@ -200,18 +200,23 @@ async fn begin_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
         fitting.entry(site.box_id).and_modify(|count| *count = count.saturating_sub(1));
     }
     let mut lacks_room = false;
+    let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
+    let mut begun: BTreeMap<BoxId, u32> = BTreeMap::new();
     let take_room = |&id: &PartitionId| {
         let boxes = || map.partition(id).replicas().map(|(_, site)| site.box_id);
+        if boxes().any(|box_id| begun.get(&box_id) >= Some(&count)) {
+            return false;
+        }
         let fits = boxes().all(|box_id| fitting.get(&box_id) > Some(&0));
         if fits {
             boxes().for_each(|box_id| *fitting.entry(box_id).or_default() -= 1);
+            boxes().for_each(|box_id| *begun.entry(box_id).or_default() += 1);
         }
         lacks_room |= !fits;
         fits
     };
-    let count = CHILDREN_AT_ONCE.div_ceil(map.geometry.added_at(level).len() as u32);
     let ready = map.each_partition().map(|(id, _)| id).filter(|&id| can_begin(&map, id));
-    let chosen = Vec::from_iter(ready.filter(take_room).take(count as usize));
+    let chosen = Vec::from_iter(ready.filter(take_room));
     let mend = async |id| spare_slots::mend(leader, &map, id).await.ok().map(|()| id);
     let mut chosen = Vec::from_iter(join_all(chosen.into_iter().map(mend)).await.into_iter().flatten());
     let begin = |next: &mut Map| {
@@ -252,12 +257,7 @@ async fn split_some(leader: &Leader<'_>, level: u8) -> Result<bool, Setback> {
     };
     let finish_all = async {
         let mut outcomes = Vec::new();
-        // The workers take the partitions in this order too.
-        for brood in &broods {
-            if brood.await_workers().await.is_none() {
-                break;
-            }
-        }
+        Brood::await_workers(&broods).await;
         for broods in broods.chunks(PARTITIONS_AT_ONCE) {
             outcomes.extend(join_all(broods.iter().map(|brood| brood.finish(&pay))).await);
         }

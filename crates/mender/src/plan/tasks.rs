@@ -80,7 +80,8 @@ pub fn laggards(map: &Map, unchecked: BoxSet, present: impl Fn(&Partition) -> Re
             let is_in_reach = present.contains(replica) && partition.serves(present, unchecked);
             let fenced = Fenced::shown_by(membership, replica);
             // A partition's replicas take turns, so that each partition soon has two that are active.
-            let urgency = ((membership.active() & present).len(), replica);
+            // Neighbouring partitions share their boxes. So each box's first array comes before any box's second.
+            let urgency = ((membership.active() & present).len(), replica, site.array);
             laggards.push((urgency, Laggard { target: (id, replica), site, fenced, is_in_reach }));
         }
     }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::Flush;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Map, Partition, PartitionId, SLOT_BYTES, SplitWord, Tier, WorkBoard};
 use protocol::Taken;
@@ -48,6 +49,11 @@ pub async fn keep_helping(node: &Rc<Node>, config: &Config) {
         let map = node.map();
         let mut broods = Brood::all(node, config, &map);
         broods.retain(|it| is_fenced(&map, it.partition));
+        // Otherwise all workers would queue at the same three boxes.
+        if map.members().count() > 3 && broods.len() > 1 {
+            let first = node.context.host.random() as usize % broods.len();
+            broods.rotate_left(first);
+        }
         let lanes = broods.iter().flat_map(|brood| [brood; LANES]);
         // What fails is left to the leader.
         stream::iter(lanes).map(Brood::help).buffer_unordered(LANES).count().await;
@@ -111,22 +117,26 @@ impl<'a> Brood<'a> {
         }
     }
 
-    /// Ends when every child has been taken. `None` if no worker takes any more.
-    pub async fn await_workers(&self) -> Option<()> {
-        let host = &self.node.context.host;
-        let (lease, address) = self.word_place().filter(|_| is_fenced(&self.node.map(), self.partition))?;
+    /// Ends when every child has been taken, or no worker takes any more.
+    pub async fn await_workers(broods: &[Brood<'_>]) {
+        let Some(Brood { node, config, .. }) = broods.first() else { return };
+        let host = &node.context.host;
+        let untaken = async |brood: &Brood<'_>| {
+            let (lease, address) = brood.word_place().filter(|_| is_fenced(&node.map(), brood.partition))?;
+            let word =
+                host.timeout(config.patience, lease.link.read(address, 8, Flush::No).word()).await?.ok()?;
+            Some(u64::from(brood.children().end.saturating_sub(brood.first_free(word))))
+        };
         let (mut last, mut moved_at) = (0, host.now());
-        while host.now() < moved_at + self.config.patience / 2 {
-            let read = lease.link.read(address, 8, Flush::No).word();
-            let first = self.first_free(host.timeout(self.config.patience, read).await?.ok()?);
-            if first >= self.children().end {
-                return Some(());
-            } else if std::mem::replace(&mut last, first) != first {
+        while host.now() < moved_at + config.patience / 2 {
+            let left: u64 = join_all(broods.iter().map(untaken)).await.into_iter().flatten().sum();
+            if left == 0 {
+                return;
+            } else if std::mem::replace(&mut last, left) != left {
                 moved_at = host.now();
             }
-            host.sleep(self.config.look_every()).await;
+            host.sleep(config.look_every()).await;
         }
-        None
     }
 
     /// Ends well only if every child is born. It waits to `pay` for the bytes of each split.

@@ -300,15 +300,19 @@ impl Walk<'_> {
             if !slots.replicas().includes(targets) || !step.group().is_quorum(slots.replicas()) {
                 return Err(Fault::Silent);
             }
-            let heard: Vec<_> = (0..count).map(|offset| slots.heard(step, offset)).collect();
-            let judge = |leg: &Leg| {
-                let pass = |(offset, heard): (u32, &Option<_>)| {
-                    let Some(heard) = heard else { return Finding::Lags };
-                    recover::pass_by_slots(step, &leg.task.catch_up, heard, &slots.notes(step, offset, heard))
-                };
-                (0..).zip(&heard).map(pass).collect()
-            };
-            let findings = self.legs.iter().map(|leg| is_live(&leg).then(|| judge(leg))).collect();
+            let mut findings = Vec::from_iter(
+                self.legs.iter().map(|leg| is_live(&leg).then(|| Vec::with_capacity(count as usize))),
+            );
+            for offset in 0..count {
+                let heard = slots.heard(step, offset);
+                let notes = heard.as_ref().and_then(|heard| slots.written_notes(step, offset, heard));
+                for (leg, findings) in self.legs.iter().zip(&mut findings) {
+                    let Some(findings) = findings else { continue };
+                    let pass =
+                        |heard| recover::pass_by_slots(step, &leg.task.catch_up, heard, notes.as_ref());
+                    findings.push(heard.as_ref().map_or(Finding::Lags, pass));
+                }
+            }
             Ok(Survey { slots, findings })
         };
         let bytes = u64::from(count) * 3 * SLOT_BYTES as u64;

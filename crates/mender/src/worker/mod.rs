@@ -17,6 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fabric::{Flush, Host, Time};
 use futures::future::{LocalBoxFuture, join_all};
@@ -35,8 +36,11 @@ use crate::plan::tasks::{self, Task};
 /// Enough to keep the window full, and few enough to leave tasks for the other workers.
 const TASKS_AT_ONCE_MAX: usize = 8;
 /// Tasks of about the same urgency are taken in a random order. That spreads the load over the boxes, and keeps the
-/// workers from all reaching for the same one.
+/// workers from all reaching for the same one. There are as many as one replica has, for every three boxes.
 const SHUFFLED_TASKS: usize = 64;
+/// A power loss leaves a large pool with tens of thousands of tasks. To read them all in each round would leave little time
+/// to do them. So a reading lasts for this long for each, if it has work to offer.
+const PAUSE_PER_TASK: Duration = Duration::from_micros(20);
 
 /// What the workers of one mender have in common. It can be sent to another thread.
 #[derive(Clone)]
@@ -72,6 +76,8 @@ pub struct Worker {
 struct Outlook {
     /// When, and with what in reach.
     read: Option<(Time, Reach)>,
+    /// Until then not even a new map is a reason to read again. See [`PAUSE_PER_TASK`].
+    lasts_until: Option<Time>,
     /// The tasks that it may try to claim, the most urgent first. Those that one walk can serve are together.
     open: VecDeque<Vec<Task>>,
     /// How many walks all workers together have claimed.
@@ -162,7 +168,8 @@ impl Worker {
         while !node.is_closed() {
             let is_current =
                 |(at, reach)| reach == reach_of(node) && self.host.now() < at + self.config.round_every;
-            if !outlook.read.is_some_and(is_current) {
+            let lasts = !outlook.open.is_empty() && Some(self.host.now()) < outlook.lasts_until;
+            if !lasts && !outlook.read.is_some_and(is_current) {
                 // The tasks go on meanwhile.
                 let mut reading = std::pin::pin!(self.read_boards(node, &mut outlook).fuse());
                 while running.run_until(reading.as_mut()).await.is_some() {}
@@ -200,6 +207,9 @@ impl Worker {
         };
         let rows = join_all(laggards.iter().map(read)).await;
         let now = self.host.now();
+        let count: usize = rows.iter().flatten().map(Vec::len).sum();
+        outlook.lasts_until =
+            Some(now + (PAUSE_PER_TASK * count as u32).saturating_sub(self.config.round_every));
         let watched = std::mem::take(&mut outlook.watched);
         let mut open = Vec::new();
         let mut claimed = BTreeSet::new();
@@ -222,7 +232,8 @@ impl Worker {
         // Whoever has just claimed one task of a walk is about to claim the others.
         open.retain(|task| !just_claimed.contains(&task.stretch()));
         let mut open = tasks::side_by_side(open);
-        open.chunks_mut(SHUFFLED_TASKS).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
+        let shuffled = SHUFFLED_TASKS * (map.members().count() / 3).max(1);
+        open.chunks_mut(shuffled).for_each(|tasks| tasks.sort_by_cached_key(|_| self.host.random()));
         outlook.open = open.into();
         outlook.read = Some((now, reach));
     }

@@ -61,36 +61,43 @@ pub async fn read_run_on(
     depth: Depth,
     limit: Duration,
 ) -> (Result<(ReplicaSet, Vec<Row>), Error>, Bucket) {
-    let geometry = &node.geometry;
-    let count = SLOTS_PER_READ.min(node.map().buckets(first.partition).saturating_sub(first.index));
+    let count = run_length(node, first);
+    let rows =
+        Retry::mending(node, first, limit).run(async |step| read_rows(step, count, needed, depth).await);
+    (rows.await, node.map().wrap(Bucket { index: first.index + count, ..first }))
+}
+
+/// What one step reads of `count` buckets, from its own on.
+pub async fn read_rows(
+    step: &Step,
+    count: u32,
+    needed: ReplicaSet,
+    depth: Depth,
+) -> Result<(ReplicaSet, Vec<Row>), Fault> {
     let is_deep = depth == Depth::Deep;
-    let read = async |step: &Step| {
-        if is_deep {
-            step.require_coming_leases()?;
-        }
-        step.insist_on(positions());
-        let reachable = step.reachable() & positions();
-        let mut slots = step.read_slots(reachable, count).await;
-        if !slots.replicas().includes(reachable | needed)
-            || (is_deep && !step.add_notes(&mut slots, count).await)
-        {
-            return Err(Fault::Silent);
-        }
-        let row = |offset| {
-            let bucket = Bucket { index: first.index + offset, ..first };
-            let initial = Slot::initial_head(geometry, bucket.index);
-            let is_written = slots.at(offset).any(|(_, slot)| slot.head != initial);
-            let has_odd_note = is_deep && register::has_odd_note(step, &slots, offset);
-            (is_written || has_odd_note).then(|| Row {
-                bucket,
-                slots: slots.at(offset).collect(),
-                has_odd_note,
-            })
-        };
-        Ok((slots.replicas(), (0..count).filter_map(row).collect()))
+    if is_deep {
+        step.require_coming_leases()?;
+    }
+    step.insist_on(positions());
+    let reachable = step.reachable() & positions();
+    let mut slots = step.read_slots(reachable, count).await;
+    if !slots.replicas().includes(reachable | needed) || (is_deep && !step.add_notes(&mut slots, count).await)
+    {
+        return Err(Fault::Silent);
+    }
+    let row = |offset| {
+        let bucket = Bucket { index: step.bucket.index + offset, ..step.bucket };
+        let initial = Slot::initial_head(step.geometry(), bucket.index);
+        let is_written = slots.at(offset).any(|(_, slot)| slot.head != initial);
+        let has_odd_note = is_deep && register::has_odd_note(step, &slots, offset);
+        (is_written || has_odd_note).then(|| Row { bucket, slots: slots.at(offset).collect(), has_odd_note })
     };
-    let rows = Retry::mending(node, first, limit).run(read).await;
-    (rows, node.map().wrap(Bucket { index: first.index + count, ..first }))
+    Ok((slots.replicas(), (0..count).filter_map(row).collect()))
+}
+
+/// How many buckets the run from `first` has.
+pub fn run_length(node: &Node, first: Bucket) -> u32 {
+    SLOTS_PER_READ.min(node.map().buckets(first.partition).saturating_sub(first.index))
 }
 
 impl Row {

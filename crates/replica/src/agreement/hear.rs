@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fabric::Flush;
 use futures::future::try_join_all;
 use layout::{Array, Bucket, Head, SLOT_BYTES, Slot};
-use protocol::{Answer, Heard, Notes, PerReplica, Remains, Replica, ReplicaSet};
+use protocol::{Answer, Heard, Notes, PerReplica, Remains, Replica, ReplicaSet, Vote};
 
 use crate::agreement::commit_note;
 use crate::node::Era;
@@ -38,6 +38,7 @@ impl Slots {
     }
 
     /// One replica's.
+    #[inline]
     pub fn of(&self, replica: Replica, offset: u32) -> Option<Slot> {
         Some(Slot::from_bytes(&self.bytes[replica].as_ref()?[offset as usize * SLOT_BYTES..]))
     }
@@ -56,10 +57,28 @@ impl Slots {
     pub fn heard(&self, step: &Step, offset: u32) -> Option<Heard> {
         let bucket = Bucket { index: step.bucket.index + offset, ..step.bucket };
         let mut heard = Heard::new(step.era().group(bucket));
-        for (replica, slot) in self.at(offset) {
-            heard.answers[replica] = Answer::Sound(slot.summary(step.geometry(), bucket)?.vote);
+        // An empty bucket has the same slot on each replica.
+        let mut last: Option<(Slot, Vote)> = None;
+        for replica in Replica::ALL {
+            let Some(slot) = self.of(replica, offset) else { continue };
+            let vote = match last {
+                Some((seen, vote)) if seen == slot => vote,
+                _ => slot.summary(step.geometry(), bucket)?.vote,
+            };
+            (heard.answers[replica], last) = (Answer::Sound(vote), Some((slot, vote)));
         }
         Some(heard)
+    }
+
+    /// The [notes](Slots::notes) of the bucket at `offset`, unless none that was read has ever been written, as in most buckets.
+    #[inline]
+    pub fn written_notes(&self, step: &Step, offset: u32, heard: &Heard) -> Option<Notes> {
+        self.has_written_note(offset).then(|| self.notes(step, offset, heard))
+    }
+
+    #[inline]
+    pub fn has_written_note(&self, offset: u32) -> bool {
+        self.notes.0.iter().flatten().any(|run| !run[offset as usize].is_blank())
     }
 
     /// What the notes say of the bucket at `offset`, whose slots are `heard`.
@@ -82,7 +101,10 @@ impl Step {
         let mut bytes = PerReplica::default();
         for (replica, tickets) in self.ask_runs(replicas, count, read) {
             let runs = try_join_all(tickets.iter().map(|ticket| self.answer(replica, ticket))).await;
-            bytes[replica] = runs.ok().map(|runs| runs.concat().into());
+            bytes[replica] = runs.ok().map(|runs| match &tickets[..] {
+                [only] => only.share(0..runs[0].len()),
+                _ => runs.concat().into(),
+            });
         }
         Slots { bytes, notes: PerReplica::default(), era: Rc::downgrade(self.era()) }
     }
@@ -128,7 +150,9 @@ impl Step {
     async fn hear_notes(&self, asked: Vec<(Replica, Vec<Reads>)>, slots: &mut Slots) {
         for (replica, reads) in asked {
             let runs = try_join_all(reads.iter().map(|reads| reads.hear(self, replica))).await;
-            slots.notes[replica] = runs.ok().map(|runs| runs.concat());
+            let join =
+                |mut runs: Vec<Vec<Words>>| if runs.len() == 1 { runs.remove(0) } else { runs.concat() };
+            slots.notes[replica] = runs.ok().map(join);
         }
     }
 

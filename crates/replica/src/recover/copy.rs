@@ -66,7 +66,7 @@ pub async fn copy_many(
         let finding = match step.answer(target, &swap.slot).await.ok().map(|_| swap.won()) {
             Some(Some(true)) => {
                 heard.answers[target] = Answer::Sound(vote);
-                pass_by_slots(step, catch_up, &heard, &slots.notes(step, offset, &heard))
+                pass_by_slots(step, catch_up, &heard, slots.written_notes(step, offset, &heard).as_ref())
             }
             Some(None) => {
                 // The box has contradicted itself, which makes the replica count as damaged there.
@@ -89,7 +89,7 @@ fn plan(step: &Step, catch_up: &CatchUp, slots: &Slots, offset: u32) -> Option<(
     let (holders, old) = (heard.holding(|held| held.rank == vote.rank), slots.of(target, offset)?);
     let is_plain = Head::is_folded(old.head)
         && holders == heard.sound().without(target)
-        && heard.behind_its_note(&slots.notes(step, offset, &heard)).is_none()
+        && slots.written_notes(step, offset, &heard).is_none_or(|notes| heard.behind_its_note(&notes).is_none())
         // A replica gets a child before its parent.
         && step.map().child(bucket).is_none();
     let replica =

@@ -40,15 +40,16 @@ pub enum Finding {
 }
 
 /// Passes a bucket on its slots alone, if it can.
-/// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey).
-pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: &Notes) -> Finding {
+/// `heard` is from [`Slots::heard`](crate::Slots::heard), of slots that the step has [surveyed](Step::survey), and
+/// `notes` from [`Slots::written_notes`](crate::Slots::written_notes).
+pub fn pass_by_slots(step: &Step, catch_up: &CatchUp, heard: &Heard, notes: Option<&Notes>) -> Finding {
     let target = catch_up.target();
     // Only a move has its notes read with its slots.
     let may_inherit = match target {
-        Replica::Incoming => heard.heirs_note(target, notes).is_some(),
+        Replica::Incoming => notes.is_some_and(|notes| heard.heirs_note(target, notes).is_some()),
         _ => heard.is_ahead_of_another(target),
     };
-    let are_in_order = heard.behind_its_note(notes).is_none();
+    let are_in_order = notes.is_none_or(|notes| heard.behind_its_note(notes).is_none());
     match catch_up.need(&step.partition().membership, heard) {
         Ok(Need::Nothing(_)) if are_in_order && may_inherit => Finding::MayLackNote,
         Ok(Need::Nothing(passed)) if are_in_order => Finding::Passed(passed),

@@ -32,7 +32,8 @@ pub async fn is_refused(step: &Step, reads_values: bool) -> Result<bool, Fault> 
 
 /// Whether a note of the bucket at `offset` may say more than its slots. The step has [added](Step::add_notes) the notes.
 pub fn has_odd_note(step: &Step, slots: &Slots, offset: u32) -> bool {
-    slots.heard(step, offset).is_none_or(|heard| !slots.notes(step, offset, &heard).beyond(&heard).is_empty())
+    let is_odd = |heard| !slots.notes(step, offset, &heard).beyond(&heard).is_empty();
+    slots.has_written_note(offset) && slots.heard(step, offset).is_none_or(is_odd)
 }
 
 /// Hears the bucket, and returns the replicas whose notes are [false](protocol::Heard::false_notes). The step must not

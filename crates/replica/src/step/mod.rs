@@ -94,6 +94,11 @@ pub(crate) struct Words {
 }
 
 impl Words {
+    #[inline]
+    pub fn is_blank(&self) -> bool {
+        self.durable == CommitNote::default() && self.volatile.is_none_or(|it| it == CommitNote::default())
+    }
+
     pub fn decode(self, geometry: &Geometry, bucket: Bucket, generation: Generation, near: Rank) -> Copies {
         self.map(note_word::decoder(geometry, bucket, generation, near))
     }
