@@ -126,7 +126,8 @@ impl Args {
         let sale = self.beside.map(|rate| Sale::begin(pool, rate, self.seconds)).transpose()?;
         let (nodes_before, commands_before) = (pool.cpu_s(), cpu_s(std::process::id(), true));
         let began = Instant::now();
-        let seconds = work(pool)?.elapsed().as_secs_f64();
+        let counts_from = work(pool)?;
+        let seconds = counts_from.elapsed().as_secs_f64();
         let mut by_role = BTreeMap::new();
         if ["import", "check"].contains(&name) {
             by_role.insert("command".to_owned(), cpu_s(std::process::id(), true) - commands_before);
@@ -137,7 +138,9 @@ impl Args {
         }
         let costs =
             Vec::from_iter(by_role.iter().map(|(role, s)| format!("{role} {:.2}", s * 1e6 / keys as f64)));
-        let rest = sale.map_or(Ok(format!("us: {}", costs.join(", "))), |sale| sale.end(began.elapsed()))?;
+        let rest = sale.map_or(Ok(format!("us: {}", costs.join(", "))), |sale| {
+            sale.end(counts_from - began..began.elapsed())
+        })?;
         println!("{name} {seconds:.2} s, {:.0}k/s; {rest}", keys as f64 / seconds / 1e3);
         Ok(())
     }

@@ -46,8 +46,8 @@ impl Sale {
         Ok(Sale(process))
     }
 
-    /// Says how the calls fared before a job that `took` so long, and beside it.
-    pub fn end(mut self, took: Duration) -> Result<String> {
+    /// Says how the calls fared before a job, and in the seconds `during` it.
+    pub fn end(mut self, during: Range<Duration>) -> Result<String> {
         let mut text = String::new();
         self.0.0.stdout.take().context("it is piped")?.read_to_string(&mut text)?;
         let report: Value = serde_json::from_str(&text).context("the sale did not run")?;
@@ -61,7 +61,9 @@ impl Sale {
                 format!("{:.1}", each.get(pick(each.len())).unwrap_or(&f64::NAN) / 1e3)
             })
         };
-        let beside = ALONE_S..series.len().min(ALONE_S + took.as_secs_f64().ceil() as usize);
+        let [first, end] = [during.start, during.end]
+            .map(|it| series.len().min(ALONE_S + (it.as_secs_f64() + 0.95) as usize));
+        let beside = first..end;
         let [alone, median, worst] = [
             p99(1..ALONE_S, |count| count / 2),
             p99(beside.clone(), |count| count / 2),

@@ -70,9 +70,10 @@ pub fn check(pool: &PoolPath, threads: Threads, resume: Option<&Path>) -> Result
     let (job, threads) = (Job::new("checking", None), threads.fitting(buckets / 2, members));
     let marks_max =
         (machine::memory_bytes() / 2 / Marks::BYTES_EACH) as usize / members.min(threads * BOXES_AT_ONCE);
-    let after_run = async |keys, worked| {
+    let after_run = async |keys, worked: Duration| {
         job.count(keys);
-        job.rest_after(worked).await;
+        // Together its walks then keep about one run in flight.
+        job.rest_after(worked * (WALKS_AT_ONCE as u32 - 1)).await;
     };
     let share = async |thread: usize| -> Result<(Vec<Walk>, Vec<BoxCheck>)> {
         let checker = Checker::connect(tcp::host(&file)?, &file.addresses()).await?;

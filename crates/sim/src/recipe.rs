@@ -173,6 +173,7 @@ impl Recipe {
         };
         let dice = &whole.named("meta");
         let meta = meta::Config {
+            only: Vec::new(),
             poll_every: ms(dice.pick(&[8, 20])),
             idle_sweep_every: ms(dice.pick(&[10, 60, 300])),
             quiet_sweep_every: ms(1500),

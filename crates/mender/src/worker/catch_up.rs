@@ -260,7 +260,8 @@ impl Walk<'_> {
         let Load { mut offsets, record_bytes, outside_bytes } = load;
         self.window.pay(record_bytes + outside_bytes).await;
         let outside_bytes = 2 * outside_bytes + if outside_bytes > 0 { EXTERNAL_BYTES_GUESS } else { 0 };
-        let _room = self.window.enter(record_bytes + outside_bytes).await;
+        let _room =
+            self.window.enter(offsets.len() as u64 * BUCKET_BYTES + record_bytes + outside_bytes).await;
         let (catch_up, mut swapped) = (&leg.task.catch_up, Vec::with_capacity(offsets.len()));
         let attempt = async |step: &Step| {
             if !leg.is_wanted(step) {

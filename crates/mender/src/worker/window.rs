@@ -11,7 +11,7 @@ use crate::worker::cap::{Debt, Work};
 
 /// The window is what this rate would keep in flight for a round trip, within limits.
 const WINDOW_BYTES_PER_US: u64 = 2048;
-const WINDOW_BYTES_MIN: u64 = 1 << 20;
+const WINDOW_BYTES_MIN: u64 = 256 << 10;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
 
 /// How many steps a worker keeps in flight for one job, so that it has work to do while it waits for a round trip.
@@ -33,6 +33,7 @@ impl Window {
     pub fn new(node: &Rc<Node>) -> Rc<Window> {
         let round_trip_us = node.context.round_trip.get().as_micros() as u64;
         let bytes = (round_trip_us * WINDOW_BYTES_PER_US).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        let bytes = std::env::var("TMPWIN").map_or(bytes, |it| it.parse().unwrap());
         let room = Semaphore::new(bytes as usize);
         Rc::new(Window { node: node.clone(), bytes, room, share: Cell::new(1.0), debt: Debt::default() })
     }

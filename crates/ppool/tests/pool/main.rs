@@ -12,6 +12,7 @@ mod bad_input;
 mod bad_sectors;
 mod bench;
 mod catalog;
+mod checking;
 mod clocks;
 mod collections;
 mod commands_run_again;
