@@ -26,8 +26,32 @@ const DELIMITER_BYTES: usize = 40;
 type File<R> = Chain<Cursor<Vec<u8>>, R>;
 
 pub enum Frame<R: Read> {
-    Plain { file: File<R>, digest: Box<Digest> },
+    Plain { file: File<R>, digest: Box<Sum> },
     Lz4 { decoder: Box<FrameDecoder<File<R>>>, has_checksums: bool },
+}
+
+/// The checksum so far. Most reads are of a byte or two, and to sum each by itself would take longer than to parse it.
+pub struct Sum {
+    digest: Digest,
+    pending: Vec<u8>,
+}
+
+impl Sum {
+    const PENDING_BYTES_MAX: usize = 4096;
+
+    fn update(&mut self, bytes: &[u8]) {
+        if self.pending.len() + bytes.len() <= Sum::PENDING_BYTES_MAX {
+            return self.pending.extend_from_slice(bytes);
+        }
+        self.digest.update(&self.pending);
+        self.digest.update(bytes);
+        self.pending.clear();
+    }
+
+    fn finalize(&mut self) -> u64 {
+        self.digest.update(&std::mem::take(&mut self.pending));
+        self.digest.finalize()
+    }
 }
 
 /// How a snapshot's file goes on after it.
@@ -41,7 +65,7 @@ impl<R: Read> Frame<R> {
         let mut start = Vec::new();
         file.by_ref().take((LZ4_ENVELOPE.len() + LZ4_FLAGS_AT + 1) as u64).read_to_end(&mut start)?;
         if !start.starts_with(ENVELOPE_MAGIC) {
-            let digest = Box::new(Digest::new(CrcAlgorithm::Crc64Redis));
+            let digest = Box::new(Sum { digest: Digest::new(CrcAlgorithm::Crc64Redis), pending: Vec::new() });
             return Ok(Frame::Plain { file: Cursor::new(start).chain(file), digest });
         }
         let flags = *start.get(LZ4_ENVELOPE.len() + LZ4_FLAGS_AT).ok_or(Error::CUT_SHORT)?;

@@ -290,6 +290,20 @@ impl Server {
         .await
     }
 
+    /// For `import`: [adds](crate::write::load) a string that is new, in less processor time than a put. If this returns false,
+    /// the key may have been stored or not.
+    #[doc(hidden)]
+    pub async fn load(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> bool {
+        let (shared, may_try) = (
+            &self.shared,
+            self.recall.is_none() && self.curfew.is_none() && crate::write::once::check_key(&key).is_ok(),
+        );
+        may_try
+            && crate::write::load::add(shared, layout::Blob { key, value }, expires_at_ms, self.deadline())
+                .await
+                .is_some()
+    }
+
     /// Stores a value if `condition` holds. Returns the new version, or `None` if it did not hold.
     pub async fn put_if(
         &self,

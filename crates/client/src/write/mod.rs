@@ -12,6 +12,7 @@ pub(crate) mod doubt;
 pub(crate) mod dropped;
 pub(crate) mod hold;
 pub(crate) mod hot_buckets;
+pub(crate) mod load;
 pub(crate) mod once;
 pub(crate) mod outbox;
 pub(crate) mod permission;

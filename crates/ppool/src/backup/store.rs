@@ -10,6 +10,17 @@ use super::survey;
 use crate::options::patiently;
 
 pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<(), client::Error> {
+    if entry.kind == ValueKind::STRING
+        && manner == Manner::Replace
+        && server.load(entry.key.clone(), entry.value.clone(), entry.expires_at_ms).await
+    {
+        return Ok(());
+    }
+    // It is rare, and would make each call's future larger.
+    Box::pin(store_by_put(server, entry, manner)).await
+}
+
+async fn store_by_put(server: &Server, entry: &Entry, manner: Manner) -> Result<(), client::Error> {
     let began = Instant::now();
     loop {
         match patiently(|| put(server, entry, manner)).await {
