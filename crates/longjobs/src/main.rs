@@ -23,7 +23,7 @@ const KEY_BYTES: usize = 24;
 const OVERHEAD_BYTES: u64 = 112 + 112;
 /// How long a box is away before its replicas are rebuilt on the others, and how long a restart keeps it away.
 const REBUILD_AFTER: Duration = Duration::from_secs(5);
-const AWAY: Duration = Duration::from_secs(1);
+const AWAY: Duration = Duration::from_secs(2);
 
 /// Time the jobs that go through a whole pool. Each prints its seconds, and the processor time for each key.
 ///
@@ -61,9 +61,9 @@ struct Args {
 enum Job {
     /// `ppool check`, which must find every key
     Check,
-    /// A box is stopped with SIGTERM, and started a second later
+    /// A box is stopped with SIGTERM, and started two seconds later
     Restart,
-    /// All boxes are killed, and started a second later
+    /// All boxes are killed, and started two seconds later
     PowerLoss,
     /// A box comes back with an empty disk
     Rebuild,

@@ -70,6 +70,16 @@ impl Sale {
             p99(beside, |count| count.saturating_sub(1)),
         ]
         .map(|it| it.join("/"));
-        Ok(format!("p99 {alone} -> {median}, worst {worst} ms; {} failed", report["phases"][0]["errors"]))
+        // A box that is out slows the calls by itself.
+        let is_after_outage = first > ALONE_S + 1;
+        let away = if is_after_outage {
+            format!(", away {}", p99(first - 1..first, |_| 0).join("/"))
+        } else {
+            String::new()
+        };
+        Ok(format!(
+            "p99 {alone}{away} -> {median}, worst {worst} ms; {} failed",
+            report["phases"][0]["errors"]
+        ))
     }
 }

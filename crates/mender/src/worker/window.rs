@@ -33,7 +33,6 @@ impl Window {
     pub fn new(node: &Rc<Node>) -> Rc<Window> {
         let round_trip_us = node.context.round_trip.get().as_micros() as u64;
         let bytes = (round_trip_us * WINDOW_BYTES_PER_US).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
-        let bytes = std::env::var("TMPWIN").map_or(bytes, |it| it.parse().unwrap());
         let room = Semaphore::new(bytes as usize);
         Rc::new(Window { node: node.clone(), bytes, room, share: Cell::new(1.0), debt: Debt::default() })
     }
