@@ -290,7 +290,7 @@ impl Server {
         .await
     }
 
-    /// For `import`: [adds](crate::write::load) a string that is new, in less processor time than a put. If this returns false,
+    /// For `import`: adds a string that is new, in less processor time than a put. If this returns false,
     /// the key may have been stored or not.
     #[doc(hidden)]
     pub async fn load(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> bool {
