@@ -107,6 +107,12 @@ fn of_pool(health: Health) -> Vec<Family> {
             samples: each(health.boxes),
         },
         Family {
+            name: "box_slow",
+            kind: Gauge,
+            help: "1 if the box answers far later than the others, as seen from this node",
+            samples: each(health.slow),
+        },
+        Family {
             name: "witness_up",
             kind: Gauge,
             help: "1 if the witness-only box answers with its notes, as seen from this node",
@@ -183,6 +189,9 @@ pub fn of_meta(reports: &[meta::BoxReport], trend: &mut Trend) -> Vec<Family> {
         }),
         each("last_sweep_seconds", Gauge, "How long the last sweep took", |report| {
             report.last_sweep.as_secs_f64()
+        }),
+        each("sweep_strain", Gauge, "The share of the room that writes take during one sweep", |report| {
+            f64::from(report.strain.percent) / 100.0
         }),
         Family {
             name: "until_full_seconds",

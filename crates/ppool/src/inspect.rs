@@ -14,7 +14,7 @@ use crate::membership::WITNESS_ADVICE;
 use crate::options::PoolPath;
 use crate::traffic::Traffic;
 
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+pub const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// Each takes 32 bytes from each of three boxes.
 const BUCKETS_COMPARED_MAX: u64 = 1 << 20;
 const BUCKETS_COMPARED_WHILE_WATCHING_MAX: u64 = 1 << 16;
@@ -50,6 +50,14 @@ pub struct CheckArgs {
     // journal entry covers the flag; docs/operations.md does.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    threads: crate::job::Threads,
+    /// Note in this file which partitions are sound, and pass over those that a check which has stopped has noted there. It is
+    /// removed at the end
+    // It gains the time of the earlier run. Off, as damage since then goes unseen in those partitions. Use it where a check
+    // takes long. See journal/copying-in-bulk.md.
+    #[arg(long, value_name = "FILE")]
+    resume: Option<std::path::PathBuf>,
 }
 
 pub fn status(args: StatusArgs) -> Result<ExitCode> {
@@ -98,6 +106,7 @@ fn show_status(args: StatusArgs) -> Result<()> {
                 Ok(status) => {
                     write_status(&mut output, status, comparison)?;
                     troubles.iter().try_for_each(|trouble| writeln!(output, "\n{trouble}"))?;
+                    status.slow_boxes.iter().try_for_each(|slow| writeln!(output, "\n{slow}"))?;
                     let mut causes = status.clock_dispute.iter().chain(&status.catalog_failure);
                     causes.try_for_each(|cause| writeln!(output, "\n{cause}"))?;
                     deadlock.iter().chain(&doubts).try_for_each(|advice| writeln!(output, "\n{advice}"))?;
@@ -128,7 +137,7 @@ fn show_status(args: StatusArgs) -> Result<()> {
     })
 }
 
-fn exit_on_q() {
+pub fn exit_on_q() {
     while let Ok(key) = console::Term::stdout().read_key() {
         if key == console::Key::Char('q') {
             std::process::exit(0);
@@ -258,6 +267,7 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             "FULL      {address} has no room for puts; unless it is catching up on deletes, delete keys or add a box"
         )?;
     }
+    crate::sweepers::warn(output, &status.boxes)?;
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times")?;
     writeln!(
@@ -314,8 +324,8 @@ fn write_job(output: &mut impl Write, job: &admin::JobStatus) -> io::Result<()> 
 }
 
 pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    let mut report = crate::checking::check(&args.pool, args.threads, args.resume.as_deref())?;
     let report = args.pool.operate(async |host, addresses| {
-        let mut report = admin::check(host.clone(), addresses).await?;
         if report.unreachable_boxes > 0
             && let Ok(status) = admin::status(host.clone(), addresses).await
         {

@@ -11,6 +11,7 @@ pub(crate) mod crowding;
 pub(crate) mod doubt;
 pub(crate) mod dropped;
 pub(crate) mod hot_buckets;
+pub(crate) mod load;
 pub(crate) mod once;
 pub(crate) mod posts;
 pub(crate) mod queue;

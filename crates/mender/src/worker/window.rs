@@ -11,7 +11,7 @@ use crate::worker::cap::{Debt, Work};
 
 /// The window is what this rate would keep in flight for a round trip, within limits.
 const WINDOW_BYTES_PER_US: u64 = 2048;
-const WINDOW_BYTES_MIN: u64 = 1 << 20;
+const WINDOW_BYTES_MIN: u64 = 256 << 10;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
 
 /// How many steps a worker keeps in flight for one job, so that it has work to do while it waits for a round trip.

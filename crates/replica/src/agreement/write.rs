@@ -146,7 +146,7 @@ impl Plan {
         if step.is_void(self.write.base) {
             state.entries.clear();
         }
-        if is_stale(step, &state.history) {
+        if is_stale(step.context(), &state.history) {
             state.history = ViewHistory::default();
         }
         state.posts.take_if(|posts| is_spent(step.context(), posts));
@@ -400,7 +400,7 @@ pub fn is_spent(context: &Context, posts: &PostLog) -> bool {
 }
 
 /// Whether every writer that could be in doubt about these view changes has had its time.
-pub fn is_stale(step: &Step, history: &ViewHistory) -> bool {
-    let age_s = || step.context().age_s(history.made_at_s);
-    !history.marks.is_empty() && u64::from(age_s()) > step.context().timing.history_lifetime.as_secs() + 1
+pub fn is_stale(context: &Context, history: &ViewHistory) -> bool {
+    let age_s = || context.age_s(history.made_at_s);
+    !history.marks.is_empty() && u64::from(age_s()) > context.timing.history_lifetime.as_secs() + 1
 }
