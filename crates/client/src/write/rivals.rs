@@ -237,7 +237,9 @@ impl Rivals {
         if let Some(senior) = senior {
             let since = seen_before.filter(|&(claim, _)| claim == senior).map_or(now, |(_, since)| since);
             // Its attempts may be slow for other reasons than the network, but two have fitted in its wait.
-            let patience = (round_trip * CLAIM_ROUND_TRIPS).max(senior.waited() / 2);
+            // A post can no longer be absorbed meanwhile, and others wait with it.
+            let slowness = if has_posts(batch) { Duration::ZERO } else { senior.waited() / 2 };
+            let patience = (round_trip * CLAIM_ROUND_TRIPS).max(slowness);
             // Its maker may also be dead, and no call may fail for that.
             let time_left = batch.iter().map(|call| call.deadline.saturating_sub(since)).min();
             if now - since <= patience.min(time_left.unwrap_or_default() / 4) {

@@ -551,11 +551,6 @@ impl Step {
         ticket.peek().and_then(Result::ok).ok_or(Fault::Silent)
     }
 
-    /// The same, as a word.
-    pub(crate) async fn word(&self, replica: Replica, ticket: Ticket) -> Result<u64, Fault> {
-        layout::words(self.answer(replica, &ticket).await?).next().ok_or(Fault::Silent)
-    }
-
     /// The same, as bytes that can be kept.
     pub(crate) async fn shared_answer(&self, replica: Replica, ticket: Ticket) -> Result<Bytes, Fault> {
         let length = self.answer(replica, &ticket).await?.len();

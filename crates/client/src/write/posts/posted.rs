@@ -14,6 +14,9 @@ use crate::update::{Change, Update};
 use crate::write::call::{Call, Origin};
 use crate::write::once;
 
+/// A receipt that is not acknowledged stays for so many states, whatever a clock says.
+const KEPT_STATES_MIN: u64 = 64;
+
 pub struct Posted {
     post: Post,
     /// See [`Letter::floor`].
@@ -162,7 +165,7 @@ impl Logbook {
             log.drop_acknowledged(seq, |it| acknowledged.binary_search(&(it.pen, it.number)).is_ok());
             let (now_s, kept_s) = (context.unix_s() as u8, context.timing.history_lifetime.as_secs() + 1);
             let age_s = |it: &Receipt<Slip>| now_s.wrapping_sub(it.body.second).cast_signed().unsigned_abs();
-            log.forget(|it| u64::from(age_s(it)) > kept_s.min(100));
+            log.forget(|it| seq > it.seq + KEPT_STATES_MIN && u64::from(age_s(it)) > kept_s.min(100));
         }
         Logbook { posts, seq, has_changed: false }
     }
