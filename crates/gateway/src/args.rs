@@ -61,6 +61,8 @@ pub struct Args {
     // Gain of `key`, before format 5: 1,095 to 1,294 thousand calls a second against 737 to 824, with 32 in flight on a
     // connection (BENCHMARKS.md). Off, because a client cannot know that it was given less than Redis's order. Choose
     // it for pipelines of unrelated requests (journal/pipelines.md).
+    // Gain of `serial`: each write is one, not two, and waits for no batch. Off, because one connection then loads
+    // about a fortieth as fast. Choose it if others' writes must never wait for a bulk load (journal/writes-that-commit-together.md).
     #[arg(long, value_enum, default_value_t = Order::Strict)]
     pub order: Order,
     /// Let the pipelines of clients whose library is not known take as long as they need. Only if none of them sends a
@@ -125,6 +127,8 @@ impl Args {
 pub enum Order {
     /// A connection's commands take effect in the order sent, as in Redis
     Strict,
+    /// The same, but writes on different tags never commit together; long pipelines are slower
+    Serial,
     /// Only commands on the same key or {tag} keep their order; deep pipelines are faster
     Key,
 }

@@ -29,6 +29,7 @@ pub mod claim;
 mod cluster;
 mod commands;
 mod connection;
+mod crew;
 mod draft;
 mod execute;
 mod functions;

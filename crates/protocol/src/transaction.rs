@@ -25,6 +25,13 @@
 //! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
 //! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
 //!
+//! # Joint transactions
+//!
+//! The writes of a pipeline need an order, but no atomicity, and none may be refused for the boxes of another. So whoever
+//! finds the decision of such a **joint** transaction out of reach discards the intent, and that tag's write never happens.
+//! Nobody has answered from it, for an intent is applied before its value is read. And its coordinator acknowledges
+//! only a tag in which it has applied the intents itself, or has found the receipt of somebody who has.
+//!
 //! # If all boxes are restored
 //!
 //! A restore leaves the buckets as they were at one instant, so the argument holds for them. But what a server has
@@ -92,6 +99,13 @@ pub struct Traces {
     pub has_receipt: bool,
     /// Some tag that is known to be among its own has no intent.
     pub lacks_intent: bool,
+}
+
+impl Verdict {
+    /// The verdict on an intent whose decision is out of reach. With `None`, its key must wait.
+    pub fn without_decision(is_joint: bool) -> Option<Verdict> {
+        is_joint.then_some(Verdict::Discard)
+    }
 }
 
 impl Traces {

@@ -15,19 +15,18 @@ use std::time::Duration;
 use fabric::{Flush, Time};
 use futures::FutureExt;
 use futures::future::join_all;
-use layout::{BoxId, Map, Partition, Scratch};
-use replica::{Era, Lease};
+use layout::{BoxId, Map, Scratch};
+use replica::Lease;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::api::server::Server;
+use crate::reach::{BEAT, is_in_reach, is_out_of_reach};
 
 /// How many boxes carry the cards, and the size of the panel.
 const BOARDS: usize = 7;
 /// A gateway counts as dead once its pulse has been the same for this many beats.
 const BEATS_UNTIL_DEAD: u32 = 5;
-/// A box is out of reach once it has kept a frame waiting for this many beats.
-const BEATS_UNTIL_OUT: u32 = 3;
 /// Where no place is empty, a newcomer takes one whose pulse has stood still for this many beats.
 const BEATS_UNTIL_VACANT: u32 = 3;
 
@@ -110,7 +109,7 @@ pub struct Roster<C> {
 
 impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
     /// How often [`Roster::beat`] should be called.
-    pub const BEAT: Duration = Duration::from_millis(150);
+    pub const BEAT: Duration = BEAT;
 
     /// A roster that knows of nobody yet.
     pub fn new(server: Server) -> Roster<C> {
@@ -307,14 +306,4 @@ impl Server {
         let era = self.node().era();
         is_out_of_reach(&era, era.map.partition(era.map.locate(key).0.partition))
     }
-}
-
-fn is_in_reach(lease: &Lease) -> bool {
-    lease.link.broken().is_none()
-        && lease.lateness().is_none_or(|late| late < Roster::<()>::BEAT * BEATS_UNTIL_OUT)
-}
-
-fn is_out_of_reach(era: &Era, partition: &Partition) -> bool {
-    let is_reached = |box_id: BoxId| era.lease(box_id).is_some_and(|lease| is_in_reach(lease));
-    !partition.serves(partition.on(is_reached), era.unchecked_boxes())
 }

@@ -17,6 +17,7 @@ use crate::curfew::Curfew;
 use crate::error::Error;
 use crate::expiry::{Expiry, from_stamp};
 use crate::export::{self, ExportError};
+use crate::intents::crew::{Crew, Job, Report};
 use crate::intents::meet::Errand;
 use crate::intents::submit;
 use crate::into_bytes::IntoBytes;
@@ -27,6 +28,7 @@ use crate::scan::census::{self, Census};
 use crate::scan::share::{self, Share};
 use crate::shared::Shared;
 use crate::transaction::Reading;
+use crate::transaction::joint::{Apart, Joined, Leg, run_jointly};
 use crate::types::{Condition, Found, Increment, Item, Sight, VALUE_BYTES_MAX};
 use crate::update::{BLOCKED, Needs, Update, VALUE_TOO_LARGE};
 use crate::write::call::Origin;
@@ -458,6 +460,33 @@ impl Server {
     ) -> Result<Option<T>, Error> {
         let terms = (waited, self.deadline(), self.recall.clone());
         collections::call::update_slowly(&self.shared, keys, reading, terms, look, think, change).await
+    }
+
+    /// Makes updates on many tags take effect together, if they fit and their outputs `may_commit`. With `closes`, they may
+    /// meet deadlines, and gets of their keys wait meanwhile.
+    #[doc(hidden)]
+    pub async fn update_jointly<T: Send + 'static>(
+        &self,
+        legs: Vec<Leg<T>>,
+        closes: bool,
+        may_commit: impl FnOnce(&[T]) -> bool,
+    ) -> Result<Joined<T>, Apart> {
+        let summon = |shared: &Rc<Shared>, key: &Bytes| drop(collections::steward::summon(shared, key));
+        run_jointly(&self.shared, legs, closes, (self.deadline(), self.recall.clone()), may_commit, summon)
+            .await
+    }
+
+    /// Does a job for another server of its [crew](Server::with_crew).
+    #[doc(hidden)]
+    pub async fn do_job(&self, Job(job): Job) -> Report {
+        job(self.shared.clone()).await
+    }
+
+    /// Lets the other servers of a process make calls for this one's large transactions.
+    #[doc(hidden)]
+    pub fn with_crew(self, crew: impl Crew + 'static) -> Server {
+        self.shared.crew.get_or_init(|| Box::new(crew));
+        self
     }
 
     /// One page of keys, and the cursor of the next. Start with 0, and stop when 0 comes back.

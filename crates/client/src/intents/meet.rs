@@ -12,17 +12,18 @@ use fabric::Time;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{TransactionId, Version};
-use protocol::Timeline;
 use protocol::transaction::{Decision, Effect, Verdict};
+use protocol::{Fate, Timeline};
 use replica::Node;
 
 use crate::config::Config;
 use crate::error::Error;
+use crate::reach::{is_out_of_reach, prompt_replicas};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::Found;
 use crate::update::node_cache::NodeCache;
-use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, Update};
+use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, ShortValues, Update};
 use crate::write::call::{Origin, Trail};
 use crate::write::once::{Terms, once, with_result};
 
@@ -37,7 +38,9 @@ const KEPT_ROUND_TRIPS: u32 = 64;
 /// However long a blocked call pauses, it has time for this many more pauses.
 const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
-const CALLS_AT_ONCE_MAX: usize = 256;
+pub const CALLS_AT_ONCE_MAX: usize = 256;
+/// So many looks in a row must find boxes late. One would be enough for a pause of this process.
+const OUT_LOOKS: u32 = 4;
 /// Others abort a slow transaction once it has shown no life for about this long.
 pub const SLOW_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -49,8 +52,22 @@ pub type Seniority = (u64, TransactionId);
 /// See [`Update::pulse`].
 type Pulse = Option<Version>;
 
-/// A tag, by one of its keys, and what the last step on its bucket has left.
-pub type Place = (Bytes, Option<Trail>);
+/// A tag of a transaction.
+#[derive(Clone)]
+pub struct Place {
+    /// One of its keys.
+    pub key: Bytes,
+    /// What the last step on its bucket has left.
+    pub trail: Option<Trail>,
+    /// Values that have been staged there, which a trail would have had.
+    pub staged: ShortValues,
+}
+
+impl From<Bytes> for Place {
+    fn from(key: Bytes) -> Place {
+        Place { key, trail: None, staged: ShortValues::new() }
+    }
+}
 
 /// How many calls a transaction may start now. Together they never take the places of plain calls.
 pub fn calls_at_once(shared: &Shared) -> usize {
@@ -163,6 +180,29 @@ impl<'a> Errand<'a> {
         Errand { timeline: Some(timeline), ..self }
     }
 
+    /// For a transaction of many tags, if it `is_spread`. Most of its calls are then made [at their homes](super::crew).
+    pub fn spread(self, is_spread: bool) -> Errand<'a> {
+        if is_spread { Errand { origin: Origin::Spread, ..self } } else { self }
+    }
+
+    /// Makes the like of this errand on another server of its pool.
+    pub(super) fn for_other_server(self) -> impl Fn(&Rc<Shared>) -> Option<Errand<'_>> + Send + use<> {
+        let Errand { deadline, origin, timeline, waited, .. } = self;
+        let pool = self.shared.node.geometry.pool();
+        // One of the two may have gone on to a pool that was made anew.
+        move |shared| {
+            let errand = Errand { origin, timeline, waited, ..Errand::new(shared, deadline) };
+            (shared.node.geometry.pool() == pool).then_some(errand)
+        }
+    }
+
+    pub(super) fn note_progress<T>(self, outcome: &Result<T, Error>) {
+        if let Some(progress) = self.progress {
+            progress.moves.update(|count| count + 1);
+            progress.was_held_up.update(|was| was || matches!(outcome, Err(Error::Full)));
+        }
+    }
+
     /// Does `work` from its start to its end with no restore in between.
     async fn in_one_timeline<T>(
         self,
@@ -196,10 +236,7 @@ impl<'a> Errand<'a> {
         let (change, result) =
             with_result(move |update| timeline.is_none_or(|it| update.require(it)).then(|| change(update)));
         let outcome = once(self.shared, keys, terms, trail, change).await;
-        if let Some(progress) = self.progress {
-            progress.moves.update(|count| count + 1);
-            progress.was_held_up.update(|was| was || matches!(outcome, Err(Error::Full)));
-        }
+        self.note_progress(&outcome);
         outcome?.map_or_else(|| result().ok_or(LAPSED), |blocked| Err(blocked.obstacle))
     }
 
@@ -276,29 +313,33 @@ impl<'a> Errand<'a> {
     }
 
     /// Does with a tag's intents as `verdict` says, unless they have got a stay. It leaves a receipt if it applies them,
-    /// and none at all if it knows that they are the transaction's `last`.
-    async fn carry_out(
+    /// and none at all if it knows that they are the transaction's `last`. Returns whether it has applied them, or found a receipt.
+    pub async fn carry_out(
         self,
         (id, anchor): (TransactionId, &Bytes),
-        (key, trail): Place,
+        Place { key, trail, staged }: Place,
         mut verdict: Verdict,
         is_last: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let (keys, mut stays_known) = ([key], 0);
         loop {
+            let staged = staged.clone();
             let write = move |update: &mut Update| {
+                update.take_at_hand(&staged);
                 let new_stays = update.stays(id).filter(|&stays| stays != stays_known);
+                let is_applied =
+                    update.has_receipt(id) || (verdict == Verdict::Apply && update.stays(id).is_some());
                 if new_stays.is_none() && is_last {
                     update.carry_out(id, verdict);
                     update.remove_receipt(id);
                 } else if new_stays.is_none() {
                     update.carry_out_with_receipt(id, verdict);
                 }
-                new_stays
+                (new_stays, is_applied)
             };
-            let Some(stays) = self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await? else {
-                return Ok(());
-            };
+            let (new_stays, is_applied) =
+                self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await?;
+            let Some(stays) = new_stays else { return Ok(is_applied) };
             (stays_known, verdict) = (stays, self.decision(id, anchor, true).await?.0.verdict());
         }
     }
@@ -336,6 +377,14 @@ impl<'a> Errand<'a> {
         if geometry.tag_hash(anchor) == geometry.tag_hash(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
+        if let Some(verdict) = Verdict::without_decision(intent.note.is_joint) {
+            let (verdict, pulse) = match select(pin!(self.until_out(anchor)), pin!(decision)).await {
+                Either::Right((Err(Error::Unavailable), _)) if self.is_out(anchor) => (verdict, None),
+                Either::Right((decision, _)) => decision.map(|(it, pulse)| (it.verdict(), pulse))?,
+                Either::Left(_) => (verdict, None),
+            };
+            return self.act_on(intent, verdict).await.map(|()| (verdict, pulse));
+        }
         // Its coordinator may remove the intent while the anchor's boxes are out. That takes it up to a timeout.
         let until_gone = pin!(async { while !self.is_gone_soon(intent).await {} });
         let (decision, pulse) = match select(pin!(decision), until_gone).await {
@@ -348,11 +397,31 @@ impl<'a> Errand<'a> {
             Either::Left((decision, _)) => decision?,
             Either::Right(_) => return Ok((Verdict::Discard, None)),
         };
-        let verdict = decision.verdict();
+        self.act_on(intent, decision.verdict()).await.map(|()| (decision.verdict(), pulse))
+    }
+
+    async fn act_on(self, intent: &Noted, verdict: Verdict) -> Result<(), Error> {
         if verdict != Verdict::Wait {
-            self.carry_out((intent.id, anchor), (intent.key.clone(), None), verdict, false).await?;
+            self.carry_out((intent.id, &intent.note.keys[0]), intent.key.clone().into(), verdict, false)
+                .await?;
         }
-        Ok((verdict, pulse))
+        Ok(())
+    }
+
+    fn is_out(self, key: &[u8]) -> bool {
+        let era = self.shared.node.era();
+        is_out_of_reach(&era, era.map.partition(era.map.locate(key).0.partition))
+    }
+
+    /// Waits until two boxes of `key` are out, or have been late for a quarter of the timeout.
+    async fn until_out(self, key: &[u8]) {
+        let mut late_looks = 0;
+        while late_looks < OUT_LOOKS && !self.is_out(key) {
+            self.shared.host().sleep(self.shared.timeout / 4 / OUT_LOOKS).await;
+            let era = self.shared.node.era();
+            let prompt = prompt_replicas(&era, era.map.partition(era.map.locate(key).0.partition));
+            late_looks = if prompt < 2 { late_looks + 1 } else { 0 };
+        }
     }
 
     /// Waits for an eighth of the time that is left, and looks whether an intent is gone.
@@ -481,8 +550,12 @@ impl<'a> Errand<'a> {
         // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
         for noted in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
             let decision = if noted.is_receipt { self.trace(&noted).await? } else { Some(noted) };
-            let Some(decision) = decision else { continue };
-            let others = decision.note.keys.into_iter().map(|key| (key, None)).collect();
+            // The coordinator of a joint one must find its intents or their receipts.
+            let age = |it: &Noted| self.shared.context().clock.now().unix_ms().abs_diff(it.note.began_ms);
+            let is_at_work =
+                |it: &Noted| it.note.is_joint && Duration::from_millis(age(it)) < self.shared.timeout / 2;
+            let Some(decision) = decision.filter(|it| !is_at_work(it)) else { continue };
+            let others = decision.note.keys.into_iter().map(Place::from).collect();
             self.conclude(decision.id, decision.key, others).await?;
         }
         Ok(())
@@ -537,27 +610,42 @@ impl<'a> Errand<'a> {
     pub async fn conclude(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
         let conclude = async |errand: Errand| {
             let (decision, _) = errand.decision(id, &anchor, true).await?;
-            errand.tidy_up(id, decision, (anchor.clone(), None), &others).await
+            errand.tidy_up(id, decision, anchor.clone().into(), &others).await
         };
         self.in_one_timeline(conclude).await
     }
 
-    /// The same, for a coordinator that has committed in this `timeline`.
-    pub async fn follow_commit(
+    /// Tidies up for a coordinator whose attempt, in this `timeline`, has had this `fate`.
+    pub async fn follow(
+        self,
+        (id, timeline): (TransactionId, Timeline),
+        fate: Fate,
+        anchor: Place,
+        others: Vec<Place>,
+    ) -> Result<(), Error> {
+        match fate {
+            Fate::Applied => self.follow_commit((id, timeline), anchor, others).await,
+            Fate::Dropped => self.give_up(id, anchor.key, others).await,
+            Fate::Unknown => self.conclude(id, anchor.key, others).await,
+        }
+    }
+
+    /// Like [`Errand::conclude`], for a coordinator that has committed in this `timeline`.
+    async fn follow_commit(
         self,
         (id, timeline): (TransactionId, Timeline),
         anchor: Place,
         others: Vec<Place>,
     ) -> Result<(), Error> {
         match self.within(timeline).tidy_up(id, Decision::Committed, anchor.clone(), &others).await {
-            Err(LAPSED) => self.conclude(id, anchor.0, others).await,
+            Err(LAPSED) => self.conclude(id, anchor.key, others).await,
             outcome => outcome,
         }
     }
 
     /// The same, for a coordinator that knows that no commit can take effect. Its other keys need not wait for the anchor's boxes.
-    pub async fn give_up(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
-        let discards = self.tidy_up(id, Decision::Absent, (anchor.clone(), None), &others);
+    async fn give_up(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
+        let discards = self.tidy_up(id, Decision::Absent, anchor.clone().into(), &others);
         let (aborted, discarded) = futures::future::join(self.decision(id, &anchor, true), discards).await;
         aborted.and(discarded)
     }
@@ -567,12 +655,21 @@ impl<'a> Errand<'a> {
         self,
         id: TransactionId,
         decision: Decision,
-        (anchor, trail): Place,
+        Place { key: anchor, trail, .. }: Place,
         others: &[Place],
     ) -> Result<(), Error> {
         let deadline = Cell::new(self.deadline);
         let renewed = || Errand { deadline: deadline.get(), ..self };
         let in_each_tag = async |is_last| {
+            if self.origin == Origin::Spread {
+                let places = others.iter().map(|place| (place.key.clone(), place.staged.clone()));
+                let anchor = anchor.clone();
+                let call = async move |errand: Errand, key, staged| {
+                    let place = Place { key, trail: None, staged };
+                    errand.carry_out((id, &anchor), place, decision.verdict(), is_last).await.map(drop)
+                };
+                return self.at_homes(places, call).await.into_iter().collect();
+            }
             let call = async |place: &Place| {
                 let mut errand = renewed();
                 while let Err(error) =
@@ -642,7 +739,7 @@ impl Janitor {
                 found += u64::from(errand.trace(&noted).await?.is_none());
                 continue;
             }
-            let others = noted.note.keys.into_iter().map(|key| (key, None)).collect();
+            let others = noted.note.keys.into_iter().map(Place::from).collect();
             // The next try would begin at the first tag again, so this one goes on while it gets anywhere.
             let errand = Errand { renewal: timeout, ..Errand::new(&self.0, self.0.host().now() + timeout) };
             errand.conclude(noted.id, noted.key, others).await?;

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,13 +13,16 @@ use layout::{Note, TransactionId, Version};
 use protocol::Fate;
 use protocol::transaction::Decision;
 use replica::Stamp;
+use smallvec::SmallVec;
 
 use super::{Coordinator, Newer, PATIENCE_FACTOR, Reading, Run, Tag, refresh};
 use crate::error::Error;
 use crate::intents::meet::{Errand, Place, Seniority};
 use crate::recall::Recall;
 use crate::types::VALUE_BYTES_MAX;
-use crate::update::{BLOCKED, Changes, Excerpt, KeyChange, LAPSED, MOVED, Needs, PARTED, Update, Wording};
+use crate::update::{
+    BLOCKED, Changes, Excerpt, KeyChange, LAPSED, MOVED, Needs, PARTED, Update, Wording, short_values,
+};
 
 const NAMES_TOO_LONG: Error =
     Error::Invalid("the keys of an update across tags are too long together; split it into several");
@@ -35,28 +39,62 @@ pub(super) struct Attempt {
     pub closes: Cell<bool>,
     /// What those intents leave in their buckets.
     stamp: Cell<Option<Stamp>>,
-    wording: Wording,
-    decision_note: Bytes,
+    pub wording: Wording,
+    pub decision_note: Bytes,
     patience: Duration,
     /// From then on, others may have lost patience and aborted it.
     overdue_at: Time,
     /// For each tag, the changes in the intents that were sent last. `None` if it has been sent none.
-    staged: RefCell<Vec<Option<Rc<[KeyChange]>>>>,
+    staged: RefCell<Vec<Option<Arc<[KeyChange]>>>>,
 }
 
 /// One tag's part in a write of intents.
 struct Part {
-    number: usize,
     witnesses: Option<Vec<Version>>,
-    changes: Rc<[KeyChange]>,
-    kept_bytes: Rc<Cell<usize>>,
+    changes: Arc<[KeyChange]>,
+}
+
+/// A write of intents to one bucket.
+struct Staging {
+    id: TransactionId,
+    wording: Wording,
+    closes: bool,
+    stamp: Option<Stamp>,
+    decision_note: Option<Bytes>,
+    parts: SmallVec<[Part; 1]>,
+}
+
+impl Staging {
+    /// Returns what `keep` makes of each part whose keys have changed, and the stamp that it has met.
+    fn write(
+        &self,
+        update: &mut Update,
+        keep: impl Fn(usize, &Update) -> Result<Newer, Error>,
+    ) -> Result<(Vec<Newer>, Option<Stamp>), Error> {
+        let Staging { id, ref wording, closes, ref parts, .. } = *self;
+        if update.has_rival_of(id) {
+            return Err(BLOCKED);
+        }
+        let newer = update.for_each_tag(|index, update| {
+            let has_changed = parts[index].witnesses.as_ref().is_some_and(|it| update.witnesses() != *it);
+            has_changed.then(|| keep(index, update)).transpose()
+        });
+        let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
+        update.for_each_tag(|index, update| match (&newer[index], &parts[index].changes) {
+            (None, changes) => update.stage(id, wording, changes, closes),
+            (Some(_), changes) => update.stage(id, wording, &vec![KeyChange::Keep; changes.len()], closes),
+        });
+        self.decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
+        update.leave_stamp(self.stamp);
+        Ok((Vec::from_iter(newer.into_iter().flatten()), update.stamp()))
+    }
 }
 
 /// The output of the change's last run, and whether that has changes, which are then staged.
 pub(super) type Prepared<T> = (Result<T, Error>, bool);
 
 /// How an attempt has ended that got all its intents in.
-enum Ending {
+pub(super) enum Ending {
     Committed,
     OnlyRead,
     Aborted,
@@ -64,7 +102,14 @@ enum Ending {
 
 impl Tag {
     fn place(&self) -> Place {
-        (self.keys[0].clone(), Some(self.trail.clone()))
+        Place { trail: Some(self.trail.clone()), ..self.keys[0].clone().into() }
+    }
+}
+
+impl Attempt {
+    /// Notes that a tag has been sent intents with these `changes`.
+    pub fn note_sent(&self, number: usize, changes: Arc<[KeyChange]>) {
+        self.staged.borrow_mut()[number] = Some(changes);
     }
 }
 
@@ -97,7 +142,7 @@ impl Coordinator {
         while self.tags.len() > 1 + FIRST_WAVE && errand.time_left().is_ok() {
             if !self.progress.is_stuck_during(self.shared.host().sleep(patience / 3)).await {
                 let beat = move |update: &mut Update| update.beat(id);
-                _ = errand.call([self.tags[0].place().0], Needs::HEADER_ONLY, None, beat).await;
+                _ = errand.call([self.tags[0].place().key], Needs::HEADER_ONLY, None, beat).await;
             }
         }
         std::future::pending().await
@@ -137,7 +182,8 @@ impl Coordinator {
         let note = |tags: &[Tag], has_aliases| {
             let name =
                 |tag: &Tag| if has_aliases { geometry.abbreviate(&tag.keys[0]) } else { tag.keys[0].clone() };
-            Note { began_ms, patience, keys: tags.iter().map(name).collect() }.encode()
+            Note { began_ms, patience, is_joint: self.is_joint, keys: tags.iter().map(name).collect() }
+                .encode()
         };
         if note(&self.tags[1..], false).len() > VALUE_BYTES_MAX.min(geometry.value_bytes_max()) {
             return Err(NAMES_TOO_LONG);
@@ -288,59 +334,64 @@ impl Coordinator {
         read: Option<&[Excerpt]>,
         changes: &Changes,
     ) -> Result<Vec<Newer>, Error> {
-        let (id, wording, meter) = (attempt.id, attempt.wording.clone(), self.meter.clone());
-        let (closes, stamp) = (attempt.closes.get(), attempt.stamp.get());
         let decision_note = (group[0] == 0 && read.is_some()).then(|| attempt.decision_note.clone());
         // Whoever has no intent yet is in nobody's way, and need not hurry anybody.
         let hurries = decision_note.is_none() || self.is_starved.get();
-        let own: Option<Seniority> = hurries.then_some((self.began_ms, id));
+        let own: Option<Seniority> = hurries.then_some((self.began_ms, attempt.id));
         let needs = Needs::Intents { values: self.meter.reading.values && read.is_some(), notes: false };
         let part = |&number: &usize| Part {
-            number,
             witnesses: read.map(|read| read[number].witnesses()),
             changes: changes[number].clone(),
-            kept_bytes: self.tags[number].kept_bytes.clone(),
         };
-        let parts: Rc<[Part]> = group.iter().map(part).collect();
-        let write = move |update: &mut Update| {
-            if update.has_rival_of(id) {
-                return Err(BLOCKED);
-            }
-            let newer = update.for_each_tag(|index, update| {
-                let Part { number, witnesses, kept_bytes, .. } = &parts[index];
-                let has_changed = witnesses.as_ref().is_some_and(|before| update.witnesses() != *before);
-                has_changed.then(|| Ok((*number, Box::new(meter.excerpt(update, kept_bytes)?)))).transpose()
-            });
-            let newer = newer.into_iter().collect::<Result<Vec<_>, Error>>()?;
-            update.for_each_tag(|index, update| match (&newer[index], &parts[index].changes) {
-                (None, changes) => update.stage(id, &wording, changes, closes),
-                (Some(_), changes) => {
-                    update.stage(id, &wording, &vec![KeyChange::Keep; changes.len()], closes)
-                }
-            });
-            decision_note.iter().for_each(|note| update.begin_transaction(id, note.clone()));
-            update.leave_stamp(stamp);
-            Ok((Vec::from_iter(newer.into_iter().flatten()), update.stamp()))
-        };
+        let staging = Arc::new(Staging {
+            id: attempt.id,
+            wording: attempt.wording.clone(),
+            closes: attempt.closes.get(),
+            stamp: attempt.stamp.get(),
+            decision_note,
+            parts: group.iter().map(part).collect(),
+        });
         let keys = Vec::from_iter(group.iter().flat_map(|&number| &self.tags[number].keys).cloned());
         if hurries && read.is_some() && group[0] == 0 {
             // The rival that is there now may have done much. One that slips in after it has little to lose.
-            self.errand().clear(BLOCKED, &keys, None, &mut 0).await?;
+            Box::pin(self.errand().clear(BLOCKED, &keys, None, &mut 0)).await?;
         }
-        let note = |number: usize, changes| attempt.staged.borrow_mut()[number] = Some(changes);
+        let note = |number, changes| attempt.note_sent(number, changes);
         group.iter().for_each(|&number| note(number, changes[number].clone()));
+        if self.is_spread() {
+            let staging = staging.clone();
+            let unless_changed =
+                move |update: &mut Update| staging.write(update, |_, _| Err(BLOCKED)).map(|(_, met)| met);
+            if let Some(met) =
+                self.call_on(group, self.errand().try_at_home(&keys, needs, unless_changed)).await?
+            {
+                self.note_stamp(met);
+                return Ok(Vec::new());
+            }
+        }
+        let meter = self.meter.clone();
+        let kept: Rc<[_]> =
+            group.iter().map(|&number| (number, self.tags[number].kept_bytes.clone())).collect();
+        let write = move |update: &mut Update| {
+            staging
+                .write(update, |index, it| Ok((kept[index].0, Box::new(meter.excerpt(it, &kept[index].1)?))))
+        };
         let trail = &self.tags[group[0]].trail;
         let call = self.errand().call_past_rivals(&keys, needs, Some(trail), own, write);
-        let (newer, met) = self.call_on(group, call).await?;
-        self.stamp.update(|latest| latest.max(met));
+        let (newer, met) = self.call_on(group, Box::pin(call)).await?;
+        self.note_stamp(met);
         newer
             .iter()
             .for_each(|&(number, _)| note(number, vec![KeyChange::Keep; changes[number].len()].into()));
         Ok(newer)
     }
 
+    fn note_stamp(&self, met: Option<Stamp>) {
+        self.stamp.update(|latest| latest.max(met));
+    }
+
     /// A commit may be sent again, for only one can find the decision pending.
-    async fn commit(&self, &Attempt { id, overdue_at, .. }: &Attempt) -> Result<Ending, Error> {
+    pub(super) async fn commit(&self, &Attempt { id, overdue_at, .. }: &Attempt) -> Result<Ending, Error> {
         // After a pause the first write may get no answer, and a commit would then be in doubt for no reason.
         if self.shared.host().now() > overdue_at {
             match self.confirm(id).await {
@@ -359,7 +410,7 @@ impl Coordinator {
         let first_deadline = writers.iter().map(|writer| writer.deadline).min();
         let (began, mut in_doubt) = (self.shared.host().now(), false);
         let ending = loop {
-            let (anchor, trail) = self.tags[0].place();
+            let Place { key: anchor, trail, .. } = self.tags[0].place();
             // It is not sent too late for any member. Once it has been, it is followed up for as long as one waits.
             let mut errand =
                 self.errand().with_recall(Some(&recall).filter(|_| !(in_doubt && self.is_folded())));
@@ -400,24 +451,23 @@ impl Coordinator {
     /// For a change that only reads. If its decision is still pending, its keys have been as it saw them until now.
     async fn confirm(&self, id: TransactionId) -> Result<Ending, Error> {
         let look = move |update: &mut Update| update.decision(id);
-        let decision = self.errand().call([self.tags[0].place().0], Needs::HEADER_ONLY, None, look).await?;
+        let decision = self.errand().call([self.tags[0].place().key], Needs::HEADER_ONLY, None, look).await?;
         Ok(if decision == Decision::Pending { Ending::OnlyRead } else { Ending::Aborted })
     }
 
     /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
-    fn tidy_up(&self, &Attempt { id, ref staged, .. }: &Attempt, fate: Fate) {
-        let (shared, timeline) = (self.shared.clone(), self.timeline.get());
-        let anchor = self.tags[0].place();
-        let touched = (1..self.tags.len()).filter(|&number| staged.borrow()[number].is_some());
-        let others = touched.map(|number| self.tags[number].place()).collect();
-        let deadline = shared.host().now() + shared.timeout;
+    pub(super) fn tidy_up(&self, &Attempt { id, ref staged, .. }: &Attempt, fate: Fate) {
+        let (shared, timeline, is_spread) = (self.shared.clone(), self.timeline.get(), self.is_spread());
+        let place = |(tag, changes): (&Tag, &Option<Arc<[KeyChange]>>)| {
+            let staged =
+                changes.as_ref().map(|it| short_values(&tag.keys, if is_spread { it } else { &[] }))?;
+            Some(Place { staged, ..tag.place() })
+        };
+        let others = self.tags.iter().zip(&*staged.borrow()).skip(1).filter_map(place).collect();
+        let (anchor, deadline) = (self.tags[0].place(), shared.host().now() + shared.timeout);
         self.shared.spawn_awaited(async move {
-            let errand = Errand::new(&shared, deadline);
-            _ = match fate {
-                Fate::Applied => errand.follow_commit((id, timeline), anchor, others).await,
-                Fate::Dropped => errand.give_up(id, anchor.0, others).await,
-                Fate::Unknown => errand.conclude(id, anchor.0, others).await,
-            };
+            let errand = Errand::new(&shared, deadline).spread(is_spread);
+            _ = errand.follow((id, timeline), fate, anchor, others).await;
         });
     }
 }

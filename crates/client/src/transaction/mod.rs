@@ -19,6 +19,7 @@
 
 mod attempt;
 mod fold;
+pub(crate) mod joint;
 pub(crate) mod line;
 pub(crate) mod member;
 mod precedence;
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, select};
 use futures::{StreamExt, stream};
 use protocol::Timeline;
 use replica::{PoolTime, Stamp};
@@ -47,7 +48,9 @@ use crate::intents::meet::{Errand, Progress, calls_at_once};
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::{CALL_KEYS_MAX, UPDATE_BYTES_MAX, UPDATE_KEYS_MAX};
-use crate::update::{Changes, Directory, Effects, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update};
+use crate::update::{
+    BLOCKED, Changes, Directory, Effects, Excerpt, KeyChange, LAPSED, Needs, PARTED, Update,
+};
 use crate::write::call::Trail;
 
 /// Others wait for a transaction this many times as long as they would for a silent box, and as its call has lasted.
@@ -58,6 +61,11 @@ const STALLS_MAX: u32 = 8;
 /// One of so few tags waits for rivals this many times as long, for its members all want much the same keys.
 const FEW_TAGS: usize = 5;
 const CONTESTED_FACTOR: u32 = 8;
+
+/// A folded transaction of so many tags has their calls made at their homes.
+const SPREAD_TAGS_MIN: usize = 8;
+/// Another thread copies no more than this for it, because the meter cannot be asked there.
+const PARCEL_BYTES_MAX: usize = 8 << 10;
 
 /// A change that only reads takes intents once its keys have changed under it this often. They hold up every writer.
 const SNAPSHOT_ROUNDS_MAX: usize = 8;
@@ -139,6 +147,7 @@ struct Coordinator {
     has_intents: Cell<bool>,
     /// That of a slow transaction, which has no members.
     recall: Option<Recall>,
+    is_joint: bool,
 }
 
 /// A transaction keeps the age of a caller that has `waited` before, so that in the end it is the oldest.
@@ -180,21 +189,31 @@ impl Meter {
 
     /// Takes an excerpt in place of the tag's last one, which had `kept_bytes`.
     fn excerpt(&self, update: &Update, kept_bytes: &Cell<usize>) -> Result<Excerpt, Error> {
+        self.count(update.bytes_of_keys(), kept_bytes).map(|()| update.excerpt(self.reading.values))
+    }
+
+    fn count(&self, bytes: usize, kept_bytes: &Cell<usize>) -> Result<(), Error> {
         if self.reading.values {
-            let bytes = update.bytes_of_keys();
             let total_bytes = self.total_bytes.get() - kept_bytes.replace(bytes) + bytes;
             self.total_bytes.set(total_bytes);
             if total_bytes > UPDATE_BYTES_MAX || !(self.reading.may_keep)(total_bytes) {
                 return Err(Reading::REFUSED);
             }
         }
-        Ok(update.excerpt(self.reading.values))
+        Ok(())
     }
 }
 
 impl Coordinator {
     fn new(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
-        let directory = directory_of(&tags);
+        Coordinator {
+            directory: directory_of(&tags),
+            ..Coordinator::of_tags(shared, tags, reading, deadline)
+        }
+    }
+
+    /// Without a directory, so no change can run across its tags.
+    fn of_tags(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
         let tag =
             |keys| Tag { keys, kept_bytes: Rc::default(), trail: Trail::default(), is_awaited: false.into() };
         Coordinator {
@@ -206,7 +225,7 @@ impl Coordinator {
             waited: Duration::ZERO,
             timeline: shared.node.map().timeline.into(),
             tags: tags.into_iter().map(tag).collect(),
-            directory,
+            directory: Rc::default(),
             meter: Rc::new(Meter { reading, total_bytes: Cell::new(0) }),
             progress: Progress::default(),
             is_slow: false,
@@ -218,6 +237,7 @@ impl Coordinator {
             has_senior: Cell::new(false),
             has_intents: Cell::new(false),
             recall: None,
+            is_joint: false,
         }
     }
 
@@ -227,6 +247,14 @@ impl Coordinator {
             .of_coordinator(&self.progress, began_ms, self.is_slow)
             .within(self.timeline.get())
             .after(self.waited)
+            .spread(self.is_spread())
+    }
+
+    /// Whether its calls are made at the homes of their keys.
+    fn is_spread(&self) -> bool {
+        self.is_joint
+            || !self.meter.reading.may_write
+            || (self.is_folded() && self.tags.len() >= SPREAD_TAGS_MIN)
     }
 
     /// The time for a run. A dispute between clocks may have begun since its keys were read.
@@ -425,21 +453,37 @@ impl Coordinator {
 
     async fn read_for(&self, needs: Needs, number: usize) -> Result<Excerpt, Error> {
         let tag = &self.tags[number];
+        let values = self.meter.reading.values;
+        let pack = move |update: &mut Update| {
+            let is_short = !values || update.bytes_of_keys() <= PARCEL_BYTES_MAX;
+            is_short.then(|| update.parcel(values)).ok_or(BLOCKED)
+        };
+        if self.is_spread()
+            && let Some(parcel) =
+                self.call_on(&[number], self.errand().try_at_home(&tag.keys, needs, pack)).await?
+        {
+            let excerpt = Excerpt::from(parcel);
+            return self.meter.count(excerpt.bytes_of_keys(), &tag.kept_bytes).map(|()| excerpt);
+        }
         let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());
         let look = move |update: &mut Update| meter.excerpt(update, &kept_bytes);
-        self.call_on(
-            &[number],
-            self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look),
-        )
-        .await
+        let call = self.errand().call_past_rivals(&tag.keys, needs, Some(&tag.trail), None, look);
+        self.call_on(&[number], Box::pin(call)).await
     }
 
     async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Newer>, Error> {
         let look = |update: &mut Update| Ok(update.witnesses());
         let keys = &self.tags[number].keys;
-        let witnesses = self
-            .call_on(&[number], self.errand().call_past_rivals(keys, Needs::Versions, None, None, look))
-            .await?;
+        let look_twice = async {
+            let at_home = self.is_spread().then(|| self.errand().try_at_home(keys, Needs::Versions, look));
+            match OptionFuture::from(at_home).await.transpose()?.flatten() {
+                Some(witnesses) => Ok(witnesses),
+                None => {
+                    Box::pin(self.errand().call_past_rivals(keys, Needs::Versions, None, None, look)).await
+                }
+            }
+        };
+        let witnesses = self.call_on(&[number], look_twice).await?;
         if witnesses == read.witnesses() {
             return Ok(None);
         }

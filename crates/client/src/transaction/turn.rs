@@ -77,7 +77,8 @@ impl Caller {
     fn coordinator(&self) -> Coordinator {
         let (member, payer) = (&self.member, self.member.clone());
         let may_keep = Box::new(move |bytes| payer.may_keep(bytes));
-        let reading = Reading { values: member.reads_values, may_keep, ..Reading::all() };
+        let reading =
+            Reading { values: member.reads_values, may_write: member.may_write, may_keep, ..Reading::all() };
         Coordinator {
             began: member.began,
             began_ms: member.began_ms,

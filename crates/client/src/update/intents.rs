@@ -3,15 +3,45 @@
 //! Only a staged value takes space for good. All else is given back when the transaction ends, so it may use the
 //! reserve for deletes, and a full pool still lets keys of several tags be deleted together.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use layout::{Blob, Entry, Fingerprint, Note, Role, TransactionId, Version, WriteId, intent_on};
 use protocol::transaction::{Decision, Effect, Verdict};
+use smallvec::SmallVec;
 
-use super::{KeyChange, MOVED, Update, assemble};
+use super::desk::Desk;
+use super::{BLOCKED, KeyChange, MOVED, Sequel, Update, assemble};
 use crate::error::Error;
 
 /// A value up to this long is written again when its intent is applied, if the step has it at hand.
 const RENEWED_BYTES_MAX: usize = 8 << 10;
+
+const UNFIT: Error = Error::Invalid("this update cannot be staged as it runs");
+
+/// Some keys, with the values that are worth writing again.
+pub(crate) type ShortValues = SmallVec<[Blob; 1]>;
+
+/// `changes` are those of `keys`.
+pub(crate) fn short_values(keys: &[Bytes], changes: &[KeyChange]) -> ShortValues {
+    let short = |(key, change): (&Bytes, &KeyChange)| match change {
+        KeyChange::Put { value, .. } if value.len() <= RENEWED_BYTES_MAX => {
+            Some(Blob { key: key.clone(), value: value.clone() })
+        }
+        _ => None,
+    };
+    keys.iter().zip(changes).filter_map(short).collect()
+}
+
+/// A run whose changes have been [staged](Update::stage_run).
+pub(crate) struct Staged<T> {
+    pub output: T,
+    pub changes: Vec<KeyChange>,
+    /// The first deadline that it has found still ahead.
+    pub right_until_ms: Option<u64>,
+    /// See [`Sequel::Chores`].
+    pub due: Vec<Bytes>,
+}
 
 /// An intent, a decision or a receipt, with what its blob says.
 #[derive(Clone, Debug)]
@@ -224,6 +254,54 @@ impl Update {
         }
     }
 
+    /// Runs a caller's `change`, and stages what it has done in place of doing it. With `None`, the call has failed: a rival
+    /// is in the way, or the run has been told the time, or it has more to do to a collection than to change its root.
+    pub(crate) fn stage_run<T>(
+        &mut self,
+        id: TransactionId,
+        wording: &Wording,
+        closes: bool,
+        desk: &Rc<Desk>,
+        change: impl FnOnce(&mut Update) -> Option<T>,
+    ) -> Option<Staged<T>> {
+        if let Some(obstacle) = self.lacks_key().then_some(MOVED).or(self.has_rival_of(id).then_some(BLOCKED))
+        {
+            self.fail(obstacle);
+            return None;
+        }
+        let (before, entries) = (self.excerpt(false), self.entries.clone());
+        self.is_tied_to_time.set(false);
+        self.ahead_ms.set(before.0.entries.iter().filter_map(|entry| entry.expires_at_ms).min());
+        let (output, sequel) = self.run_at(desk, change);
+        self.run.ok()?;
+        let due = match sequel.map(|sequel| *sequel) {
+            None => Some(Vec::new()),
+            Some(Sequel::Chores { due, dropped }) => dropped.is_empty().then_some(due),
+            Some(Sequel::Void(..)) => None,
+        };
+        let Some((output, due)) = output.zip(due).filter(|_| !self.is_tied_to_time.get()) else {
+            self.fail(UNFIT);
+            return None;
+        };
+        let changes: Vec<_> = self.changes_since(&before);
+        self.entries = entries;
+        self.stage(id, wording, &changes, closes);
+        Some(Staged { output, changes, right_until_ms: self.ahead_ms.get(), due })
+    }
+
+    /// Saves the call the reading of those of `values` that are staged here.
+    pub(crate) fn take_at_hand(&mut self, values: &[Blob]) {
+        for blob in values {
+            let key = self.geometry.fingerprint(&blob.key);
+            let is_its_entry = |entry: &&Entry| {
+                is_staged_for(entry, key)
+                    && usize::from(entry.value_bytes) == blob.value.len()
+                    && entry.checksum == entry.checksum_of(&self.geometry, &blob.value)
+            };
+            self.blobs.extend(self.entries.iter().find(is_its_entry).map(|entry| (*entry, blob.clone())));
+        }
+    }
+
     /// Tells a transaction's entries in the tag of the call's first key. Other tags may be on their way to another bucket.
     fn in_tag(&self, id: TransactionId) -> impl Fn(&Entry) -> bool + use<> {
         let tag = self.geometry.tag_hash(&self.keys[0].0);
@@ -354,7 +432,7 @@ mod tests {
             let blobs = [(intent, Blob { key: "seat".into(), value })];
             Noted::all(&[intent], &blobs, |_| true).map(|all| all.len())
         };
-        let note = Note { began_ms: 1, patience: Default::default(), keys: vec!["anchor".into()] }.encode();
+        let note = Note { keys: vec!["anchor".into()], ..Note::default() }.encode();
         assert_eq!(read(note.clone()), Ok(1));
         assert_eq!(read(note.slice(..note.len() - 1)), Err(Error::Corrupt));
     }

@@ -4,7 +4,7 @@
 //! any of them, if the transaction commits: the keys were unchanged until their intents came, and those are applied in a
 //! later step still. So versions rise from member to member, and on to the one that the last write gets when it is applied.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use layout::{Entry, WriteId};
 
@@ -75,7 +75,7 @@ impl Layers {
         }
     }
 
-    pub fn into_changes(self) -> Rc<[KeyChange]> {
+    pub fn into_changes(self) -> Arc<[KeyChange]> {
         self.changes.into()
     }
 }

@@ -29,12 +29,12 @@ pub(crate) use self::collections::Sequel;
 pub use self::collections::WRONG_KIND;
 use self::desk::Desk;
 pub use self::intents::Noted;
-pub(crate) use self::intents::Wording;
+pub(crate) use self::intents::{ShortValues, Staged, Wording, short_values};
 use self::large_tags::Naming;
 pub(crate) use self::layers::Layers;
 pub(crate) use self::limits::BUCKET_FULL;
-use self::span::Span;
 pub(crate) use self::span::{Changes, Directory, Effects, Excerpt, KeyChange};
+use self::span::{Parcel, Span};
 use crate::error::Error;
 use crate::expiry::{Expiry, from_stamp};
 use crate::into_bytes::IntoBytes;
@@ -134,6 +134,8 @@ pub struct Update {
     new_deadlines: Vec<(Fingerprint, bool)>,
     /// The running call has been told the time, or rests on a key being alive.
     is_tied_to_time: Cell<bool>,
+    /// The first deadline that the running call has [found ahead](Update::has_passed).
+    ahead_ms: Cell<Option<u64>>,
     /// The running call has read the clock, be it only to count a time to live.
     has_read_clock: Cell<bool>,
     /// The running call depends on the time, and the clocks disagree about it.
@@ -206,20 +208,12 @@ impl Update {
         let host = &node.context.host;
         let version = Version::first_of(era.map.partition(bucket.partition).floor, base.rank.seq + 1);
         let now = node.context.clock.now();
-        Update {
-            geometry: node.geometry,
-            now,
-            stamp: Cell::new(now.heed(base.stamp)),
-            told_time: Cell::new(false),
-            began_lifetime: Cell::new(false),
-            rests_on_time: false,
-            has_only_read: false,
-            new_deadlines: Vec::new(),
-            is_tied_to_time: Cell::new(false),
-            has_read_clock: Cell::new(false),
-            is_disputed: Cell::new(false),
+        let parcel = Parcel {
             entries: base.entries.iter().filter(|entry| entry.role != Role::Kept).copied().collect(),
             blobs,
+            keys: Keys::new(),
+            geometry: node.geometry,
+            now,
             next_write: WriteId(host.random()),
             first_version: version,
             version,
@@ -229,9 +223,39 @@ impl Update {
             timeline: era.map.timeline,
             is_guarded: base.guarded,
             tag_keys_max,
+        };
+        Update { stamp: Cell::new(now.heed(base.stamp)), full, ..Update::from_parcel(parcel) }
+    }
+
+    #[inline]
+    fn from_parcel(parcel: Parcel) -> Update {
+        Update {
+            geometry: parcel.geometry,
+            now: parcel.now,
+            stamp: Cell::new(None),
+            told_time: Cell::new(false),
+            began_lifetime: Cell::new(false),
+            rests_on_time: false,
+            has_only_read: false,
+            new_deadlines: Vec::new(),
+            is_tied_to_time: Cell::new(false),
+            ahead_ms: Cell::new(None),
+            has_read_clock: Cell::new(false),
+            is_disputed: Cell::new(false),
+            entries: parcel.entries,
+            blobs: parcel.blobs,
+            next_write: parcel.next_write,
+            first_version: parcel.first_version,
+            version: parcel.version,
+            last_change: parcel.last_change,
+            rank: parcel.rank,
+            generation: parcel.generation,
+            timeline: parcel.timeline,
+            is_guarded: parcel.is_guarded,
+            tag_keys_max: parcel.tag_keys_max,
             naming: None,
-            keys: Keys::new(),
-            full,
+            keys: parcel.keys,
+            full: false,
             run: Ok(false),
             tier: Tier::Delete,
             has_borrowed: false,
@@ -760,6 +784,7 @@ impl Update {
     pub fn has_passed(&self, deadline_ms: Option<u64>) -> bool {
         let has_passed = self.now.has_passed(deadline_ms);
         // A transaction commits much later, when the deadline may have passed after all.
+        self.ahead_ms.update(|first| first.into_iter().chain(deadline_ms.filter(|_| !has_passed)).min());
         let may_pass_yet = self.span.is_some() && deadline_ms.is_some();
         self.told_time.update(|told| told || has_passed || may_pass_yet);
         self.is_disputed.update(|is_disputed| is_disputed || self.now.is_disputed(deadline_ms));

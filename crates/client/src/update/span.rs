@@ -4,11 +4,13 @@
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use layout::{Blob, Entry, ValueKind, Version};
-use replica::{PoolTime, Stamp};
+use layout::{Blob, Entry, Geometry, ValueKind, Version, WriteId};
+use protocol::{Generation, Rank, Timeline};
+use replica::{Blobs, PoolTime, Stamp};
 use smallvec::SmallVec;
 
 use super::{Keys, PANICKED, Update};
@@ -32,7 +34,7 @@ pub enum KeyChange {
 }
 
 /// What a run has done to the keys of each excerpt, in their order.
-pub type Changes = Vec<Rc<[KeyChange]>>;
+pub type Changes = Vec<Arc<[KeyChange]>>;
 
 /// What a run across tags has done.
 pub struct Effects {
@@ -44,6 +46,30 @@ pub struct Effects {
 
 /// The keys of a call as they were in its bucket.
 pub struct Excerpt(pub(super) Update);
+
+/// What an [`Update`] begins from. Unlike that, it can go to another thread.
+pub struct Parcel {
+    pub(super) entries: SmallVec<[Entry; 2]>,
+    pub(super) blobs: Blobs,
+    pub(super) keys: Keys,
+    pub(super) geometry: Geometry,
+    pub(super) now: PoolTime,
+    pub(super) next_write: WriteId,
+    pub(super) first_version: Version,
+    pub(super) version: Version,
+    pub(super) last_change: Version,
+    pub(super) rank: Rank,
+    pub(super) generation: Generation,
+    pub(super) timeline: Timeline,
+    pub(super) is_guarded: bool,
+    pub(super) tag_keys_max: usize,
+}
+
+impl From<Parcel> for Excerpt {
+    fn from(parcel: Parcel) -> Excerpt {
+        Excerpt(Update::from_parcel(parcel))
+    }
+}
 
 impl Update {
     /// Where `key` is: here, or in one of the excerpts.
@@ -82,31 +108,33 @@ impl Update {
         self.keys.iter().map(|(key, _)| self.version(key)).collect()
     }
 
-    /// Values are copied, for they may be slices of a large reply.
     pub(crate) fn excerpt(&self, with_values: bool) -> Excerpt {
+        self.parcel(with_values).into()
+    }
+
+    /// Values are copied, for they may be slices of a large reply.
+    pub(crate) fn parcel(&self, with_values: bool) -> Parcel {
         let copy = |(key, entry): (&Bytes, &Entry)| {
             let (_, blob) =
                 self.blobs.iter().find(|(held, _)| held.same_blob(entry)).expect("it was fetched");
             (*entry, Blob { key: key.clone(), value: Bytes::copy_from_slice(&blob.value) })
         };
-        Excerpt(Update {
+        Parcel {
             entries: self.values_of_keys().map(|(_, entry)| *entry).collect(),
             blobs: self.values_of_keys().filter(|_| with_values).map(copy).collect(),
             keys: self.keys.clone(),
-            stamp: None.into(),
-            told_time: false.into(),
-            began_lifetime: false.into(),
-            new_deadlines: Vec::new(),
-            is_tied_to_time: false.into(),
-            has_read_clock: false.into(),
-            is_disputed: false.into(),
-            full: false,
-            run: Ok(false),
-            span: None,
-            desk: None,
-            naming: None,
-            ..*self
-        })
+            geometry: self.geometry,
+            now: self.now,
+            next_write: self.next_write,
+            first_version: self.first_version,
+            version: self.version,
+            last_change: self.last_change,
+            rank: self.rank,
+            generation: self.generation,
+            timeline: self.timeline,
+            is_guarded: self.is_guarded,
+            tag_keys_max: self.tag_keys_max,
+        }
     }
 
     /// Runs `change` on copies of `excerpts`.
@@ -129,6 +157,7 @@ impl Update {
             began_lifetime: false.into(),
             new_deadlines: Vec::new(),
             is_tied_to_time: false.into(),
+            ahead_ms: None.into(),
             has_read_clock: false.into(),
             is_disputed: copies.iter().any(Update::has_disputed_key).into(),
             run: Ok(false),
@@ -151,7 +180,7 @@ impl Update {
         catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(PANICKED))
     }
 
-    fn changes_since(&self, Excerpt(before): &Excerpt) -> Rc<[KeyChange]> {
+    pub(super) fn changes_since<C: FromIterator<KeyChange>>(&self, Excerpt(before): &Excerpt) -> C {
         let change = |(key, fingerprint): &(Bytes, _)| {
             // A key that was put and deleted again has left its blob. A WATCH must notice that as the commit comes.
             let is_new = |held: &Entry| held.fingerprint == *fingerprint && held.version == self.version;
@@ -179,6 +208,10 @@ impl Span {
 impl Excerpt {
     pub fn witnesses(&self) -> Vec<Version> {
         self.0.witnesses()
+    }
+
+    pub fn bytes_of_keys(&self) -> usize {
+        self.0.bytes_of_keys()
     }
 
     pub fn has_deadline(&self) -> bool {

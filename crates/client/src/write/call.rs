@@ -33,6 +33,8 @@ pub enum Origin {
     Get,
     /// One of the calls that make up a transaction, or that deal with an intent for a write.
     Transaction,
+    /// The same, for a transaction of many tags. Most of those are at rest, so it begins as a quick write, and has no [`Trail`].
+    Spread,
 }
 
 impl Origin {

@@ -37,7 +37,7 @@ pub async fn add(shared: &Shared, blob: Blob, expires_at_ms: Option<u64>, deadli
     let mut entries: SmallVec<[Entry; 2]> = smallvec![entry];
     if summary.subject.is_some() || summary.neighbours || summary.read_record {
         write.ask_base(false);
-        let neighbours = &write.base().await?.entries;
+        let neighbours = &write.base(false).await?.entries;
         // A key or a flag of the same tag has rules of its own.
         let is_other = |it: &Entry| it.fingerprint != fingerprint && it.tag != tag && !it.is_overflow_flag();
         (neighbours.len() <= NEIGHBOURS_MAX && neighbours.iter().all(is_other)).then_some(())?;

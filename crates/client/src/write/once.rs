@@ -59,7 +59,7 @@ pub async fn once(
     }
     let mut untied = None;
     if !shared.large_tags.is_empty()
-        && !matches!(terms.origin, Origin::Get | Origin::Transaction)
+        && !matches!(terms.origin, Origin::Get | Origin::Transaction | Origin::Spread)
         && let [(name, fingerprint)] = &mut named[..]
     {
         *name = map.geometry.key_of(std::mem::take(name));

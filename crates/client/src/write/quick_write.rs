@@ -101,8 +101,9 @@ pub struct Start<'a> {
 /// `None` if a call is for a step from the start.
 #[inline]
 pub fn start<'a>(shared: &'a Rc<Shared>, bucket: Bucket, keys: &Keys, terms: &Terms) -> Option<Start<'a>> {
-    let is_plain = matches!(terms.origin, Origin::Write | Origin::Counter)
-        && !matches!(terms.needs, Needs::Intents { .. } | Needs::AllNotes)
+    let is_callers = matches!(terms.origin, Origin::Write | Origin::Counter)
+        && !matches!(terms.needs, Needs::Intents { .. } | Needs::AllNotes);
+    let is_plain = (is_callers || terms.origin == Origin::Spread)
         && terms.waited.is_zero()
         && !keys.iter().any(|(key, _)| shared.stewards.is_at_work(key));
     let has_rivals = shared.hot.has_rivals(shared.context(), bucket) || shared.overtaking.has_score(bucket);
@@ -318,7 +319,7 @@ impl<'a> QuickWrite<'a> {
             Some(base) => base,
             None => {
                 let is_roomy = |it: &&State| !crowding::may_be_crowded(&shared.node.geometry, &it.entries);
-                let base = write.base().await.filter(is_roomy)?.clone();
+                let base = write.base(self.terms.origin == Origin::Spread).await.filter(is_roomy)?.clone();
                 let values = self.wants().values_in(&base);
                 if !values.is_empty() {
                     write.fetch(&values).await?;

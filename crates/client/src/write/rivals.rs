@@ -203,7 +203,9 @@ fn has_raced_enough(shared: &Shared, call: &Call, batch: &Batch) -> bool {
         Origin::Counter => shared.combine_after_races.saturating_add(batch.len().ilog2()),
         // It would go on costing the combiner turns.
         Origin::Unserved => 3,
-        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction => return false,
+        Origin::Combined | Origin::Write | Origin::Get | Origin::Transaction | Origin::Spread => {
+            return false;
+        }
     };
     call.races.get() >= enough && shared.host().now() < shared.post_by(call.deadline)
 }

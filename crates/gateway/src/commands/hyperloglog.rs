@@ -6,6 +6,8 @@
 //! sparse   runs:   00 length 6 | 01 length 14 | 1 value 5, length 2      The first two are of zeros. All count from 1.
 //! ```
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 
 use super::collections::number;
@@ -33,12 +35,10 @@ struct Sketch {
 impl Sketch {
     fn decode(bytes: &[u8]) -> Result<Sketch, Reply> {
         let (header, body) = bytes.split_at_checked(HEADER_BYTES).ok_or(NO_SKETCH)?;
-        let unpack = |&[a, b, c]: &[u8; 3]| {
-            [0, 6, 12, 18].map(|at| (u32::from_le_bytes([a, b, c, 0]) >> at) as u8 & 63)
-        };
         match &header[..5] {
-            b"HYLL\0" if bytes.len() == DENSE_BYTES => {
-                Ok(Sketch { registers: body.as_chunks().0.iter().flat_map(unpack).collect(), is_dense: true })
+            _ if is_dense(bytes) => {
+                let registers = Vec::from_iter(body.as_chunks().0.iter().map(unpack)).into_flattened();
+                Ok(Sketch { registers, is_dense: true })
             }
             b"HYLL\x01" => Ok(Sketch { registers: expand(body).ok_or(MALFORMED)?, is_dense: false }),
             _ => Err(NO_SKETCH),
@@ -46,21 +46,16 @@ impl Sketch {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let pack = |four: &[u8; 4]| {
-            let [a, b, c, _] = four.iter().rfold(0, |bits, &rank| bits << 6 | u32::from(rank)).to_le_bytes();
-            [a, b, c]
-        };
         let runs = if self.is_dense { None } else { contract(&self.registers) };
-        let mut out = [&b"HYLL"[..], &[runs.is_some().into()], &[0; 10], &[STALE]].concat();
-        out.extend(runs.unwrap_or_else(|| self.registers.as_chunks().0.iter().flat_map(pack).collect()));
-        out
+        let header = header(runs.is_some());
+        let packed = || Vec::from_iter(self.registers.as_chunks().0.iter().map(pack)).into_flattened();
+        [&header, &runs.unwrap_or_else(packed)[..]].concat()
     }
 
     /// Says whether that has changed it.
     fn add(&mut self, element: &[u8]) -> bool {
-        let hash = murmur2::murmur64a(element, 0xadc8_3b19);
-        let rank = ((hash >> INDEX_BITS).trailing_zeros() as u8 + 1).min(RANK_MAX as u8);
-        let register = &mut self.registers[hash as usize % REGISTERS];
+        let (index, rank) = place(element);
+        let register = &mut self.registers[index];
         rank > std::mem::replace(register, rank.max(*register))
     }
 
@@ -73,6 +68,30 @@ impl Sketch {
         let sum = counts[1..RANK_MAX].iter().rfold(full, |sum, &count| (sum + f64::from(count)) / 2.0);
         (0.5 / std::f64::consts::LN_2 * all * all / (sum + all * sigma(share(0)))).round() as i64 as u64
     }
+}
+
+fn header(is_sparse: bool) -> [u8; HEADER_BYTES] {
+    let mut header = *b"HYLL\0\0\0\0\0\0\0\0\0\0\0\0";
+    (header[4], header[HEADER_BYTES - 1]) = (is_sparse.into(), STALE);
+    header
+}
+
+fn is_dense(bytes: &[u8]) -> bool {
+    bytes.len() == DENSE_BYTES && bytes.starts_with(b"HYLL\0")
+}
+
+fn unpack(&[a, b, c]: &[u8; 3]) -> [u8; 4] {
+    [a & 63, (a >> 6 | b << 2) & 63, (b >> 4 | c << 4) & 63, c >> 2]
+}
+
+fn pack(&[a, b, c, d]: &[u8; 4]) -> [u8; 3] {
+    [a | b << 6, b >> 2 | c << 4, c >> 4 | d << 2]
+}
+
+/// The register of an element, and its rank.
+fn place(element: &[u8]) -> (usize, u8) {
+    let hash = murmur2::murmur64a(element, 0xadc8_3b19);
+    (hash as usize % REGISTERS, ((hash >> INDEX_BITS).trailing_zeros() as u8 + 1).min(RANK_MAX as u8))
 }
 
 /// Corrects for the share of registers that are empty.
@@ -101,9 +120,13 @@ fn expand(mut runs: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// `None` if the runs would be too long, or cannot hold some rank.
-fn contract(registers: &[u8]) -> Option<Vec<u8>> {
+fn contract(mut registers: &[u8]) -> Option<Vec<u8>> {
     let mut runs = Vec::new();
-    for run in registers.chunk_by(u8::eq) {
+    while let Some(&first) = registers.first() {
+        // Most registers are in long runs of zeros.
+        let whole = 16 * registers.as_chunks::<16>().0.iter().take_while(|&&it| it == [first; 16]).count();
+        let run = registers
+            .split_off(..whole + registers[whole..].iter().take_while(|&&it| it == first).count())?;
         match (run[0], run.len() - 1) {
             (0, length @ ..64) => runs.push(length as u8),
             (0, length) => runs.extend((0x4000 | length as u16).to_be_bytes()),
@@ -136,7 +159,25 @@ fn store(draft: &mut Draft, key: &[u8], sketch: &Sketch) {
     draft.put(key, sketch.encode().into(), expires_at_ms);
 }
 
+/// Changes only the bytes of its register. Says whether it has.
+fn add_to_dense(draft: &mut Draft, key: &[u8], element: &[u8]) -> bool {
+    let (index, rank) = place(element);
+    let offset = HEADER_BYTES + index / 4 * 3;
+    let Some(mut four) = draft.get(key).and_then(|it| it.bytes[offset..].first_chunk().map(unpack)) else {
+        return false;
+    };
+    let has_risen = rank > std::mem::replace(&mut four[index % 4], rank);
+    if has_risen {
+        draft.overwrite(key, offset, &pack(&four));
+        draft.overwrite(key, 0, &header(false));
+    }
+    has_risen
+}
+
 pub fn add(draft: &mut Draft, words: &[Bytes]) -> Answer {
+    if draft.get_string(&words[1])?.is_some_and(|value| is_dense(&value.bytes)) {
+        return Ok(words[2..].iter().fold(false, |any, it| any | add_to_dense(draft, &words[1], it)).into());
+    }
     let (mut sketch, mut has_changed) = (union(draft, &words[1..2])?, !draft.contains(&words[1]));
     words[2..].iter().for_each(|element| has_changed |= sketch.add(element));
     if has_changed {
@@ -146,7 +187,20 @@ pub fn add(draft: &mut Draft, words: &[Bytes]) -> Answer {
 }
 
 pub fn count(draft: &mut Draft, words: &[Bytes]) -> Answer {
-    union(draft, &words[1..]).map(|sketch| number(sketch.estimate()))
+    thread_local! {
+        /// The last sketch that was counted, and its count. It stands in for the one that Redis stores.
+        static LAST: RefCell<Option<(Vec<u8>, u64)>> = const { RefCell::new(None) };
+    }
+    let [_, key] = words else { return union(draft, &words[1..]).map(|it| number(it.estimate())) };
+    let Some(value) = draft.get_string(key)? else { return Ok(Reply::Integer(0)) };
+    LAST.with_borrow_mut(|last| match last {
+        Some((bytes, count)) if *bytes == value.bytes => Ok(number(*count)),
+        _ => {
+            let count = Sketch::decode(&value.bytes)?.estimate();
+            *last = Some((value.bytes.to_vec(), count));
+            Ok(number(count))
+        }
+    })
 }
 
 pub fn merge(draft: &mut Draft, words: &[Bytes]) -> Answer {

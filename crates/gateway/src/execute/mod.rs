@@ -11,6 +11,7 @@ pub(crate) mod script_batch;
 pub(crate) mod script_command;
 pub(crate) mod slow_lane;
 pub(crate) mod transaction;
+pub(crate) mod write_batch;
 
 use std::collections::HashMap;
 

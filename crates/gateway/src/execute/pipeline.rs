@@ -1,16 +1,17 @@
 //! Runs a connection's waiting commands as concurrently as their order allows.
 //!
-//! Under [`Order::Strict`], every command takes effect at an instant no earlier than that of the command
+//! Except under [`Order::Key`], every command takes effect at an instant no earlier than that of the command
 //! before it, so no client can tell the pipeline from one command at a time. Each **turn** begins after
 //! the last has ended, and is one of these:
 //!
 //! - A **fold**: neighbouring commands on one tag run in order inside one update.
 //! - A **read batch**: neighbouring reads run at once, and [`read_batch`] proves that they took effect in order.
+//! - A [`write_batch`]: a long run of writes on many tags, which commit together.
 //! - Neighbouring PUBLISHes, whose messages travel together.
 //! - A [`script_batch`].
 //! - Any other command, by itself.
 //!
-//! Writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
+//! Otherwise writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -29,6 +30,7 @@ use crate::commands::{Action, Request, pubsub, rights, tracking};
 use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
+use crate::execute::write_batch::{self, Pace};
 use crate::execute::{dispatch, functions, script_batch};
 use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
@@ -127,6 +129,7 @@ pub struct Pipeline {
     overdue_count: usize,
     overdue_since: Time,
     transaction: Transaction,
+    pace: Pace,
     /// Under [`Order::Key`], some of this many first commands have run already.
     begun_count: usize,
     /// The last batch of reads had no room for its first value, so that read now runs by itself.
@@ -148,6 +151,7 @@ impl Pipeline {
             overdue_count: 0,
             overdue_since: Time::ZERO,
             transaction: Transaction::default(),
+            pace: Pace::default(),
             begun_count: 0,
             is_cramped: false,
             has_had_write: false,
@@ -236,7 +240,7 @@ impl Pipeline {
     pub fn free_places(&self, is_memory_ample: bool) -> usize {
         let bytes_max = if is_memory_ample { HELD_BYTES_MAX } else { SHORT_BYTES_MAX };
         let places = bytes_max.saturating_sub(self.held_bytes) / ENTRY_BYTES;
-        places.min(COMMANDS_MAX).saturating_sub(self.waiting.len())
+        places.min(COMMANDS_MAX.max(self.pace.size())).saturating_sub(self.waiting.len())
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -394,6 +398,11 @@ impl Pipeline {
             }]
         } else if session.shared().order == Order::Key {
             Box::pin(self.fold_each_tag(&session.store)).await
+        } else if let count @ 1.. = self.leading_writes(&session.store) {
+            let requests = Vec::from_iter(self.take(count));
+            let replies = Box::pin(write_batch::run(&session.store, &requests, &mut self.pace)).await;
+            self.put_back(requests, replies.len());
+            replies
         } else {
             let on_tag = |waiting: &&Waiting| waiting.tag() == self.waiting[0].tag();
             let foldable = 1 + self.candidates(FOLD_MAX).skip(1).take_while(on_tag).count();
@@ -404,6 +413,7 @@ impl Pipeline {
                 self.fold(&session.store, foldable).await
             }
         };
+        self.pace.note_replies(replies.len());
         self.overdue_count = self.overdue_count.saturating_sub(replies.len());
         self.begun_count = self.begun_count.saturating_sub(replies.len());
         replies
@@ -456,6 +466,39 @@ impl Pipeline {
 
     fn leading_reads(&self) -> SmallVec<[Read<'_>; WINDOW_START]> {
         self.candidates(self.calls_max).map_while(Waiting::as_read).collect()
+    }
+
+    /// How many of the first commands are worth a [`write_batch`]. It takes the memory for their calls.
+    fn leading_writes(&mut self, store: &Store) -> usize {
+        // One is the worker's own.
+        let is_worth_a_look = self.waiting.len() >= write_batch::WRITES_MIN
+            && self.arrivals[0].writes == Some(true)
+            && self.overdue_count == 0
+            && store.worker.shared.order == Order::Strict
+            && Rc::strong_count(&store.worker.busy) <= 1 + write_batch::PIPELINES_MAX
+            // Events would be sent in the order of the tags.
+            && !store.worker.shared.mesh.events().are_on();
+        if !is_worth_a_look {
+            return 0;
+        }
+        let fits = |it: &Waiting| it.key_at.is_some() && it.request.as_ref().is_ok_and(write_batch::takes);
+        // A write that begins a fold is one that would have to wait for the last. The others cost a batch more than they save.
+        let (mut count, mut writes, mut reads, mut last_tag) = (0, 0, 0, None);
+        for (place, waiting) in self.candidates(self.pace.size()).take_while(|it| fits(it)).enumerate() {
+            let is_new_tag = std::mem::replace(&mut last_tag, waiting.tag()) != last_tag;
+            writes += usize::from(is_new_tag && !waiting.is_timeless_read);
+            reads += usize::from(is_new_tag && waiting.is_timeless_read);
+            if reads > 2 * writes {
+                break;
+            } else if !waiting.is_timeless_read {
+                count = place + 1;
+            }
+        }
+        if writes < write_batch::WRITES_MIN {
+            return 0;
+        }
+        self.calls_max += store.account.take_spare_calls(count.saturating_sub(self.calls_max));
+        if self.calls_max < write_batch::WRITES_MIN { 0 } else { count.min(self.calls_max) }
     }
 
     /// How many of the first commands can share a [`script_batch`].

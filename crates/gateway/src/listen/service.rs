@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::args::Order;
 use crate::cluster::Cluster;
+use crate::crew::OtherHomes;
 use crate::helpers::Helpers;
 use crate::limits::backlog::BacklogMemory;
 use crate::limits::door::Door;
@@ -133,7 +134,7 @@ impl Service {
     async fn stay_joined(&self, addresses: &[String]) -> Result<(), ConnectError> {
         let worker = &self.worker;
         loop {
-            let server = self.connect(addresses).await?;
+            let server = self.connect(addresses).await?.with_crew(OtherHomes(Rc::downgrade(worker)));
             worker.server.replace(Some(server.clone()));
             worker.connected.notify_waiters();
             worker.post.open();

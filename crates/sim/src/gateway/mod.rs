@@ -21,6 +21,7 @@ mod script_batches;
 mod slow_scripts;
 mod socket;
 mod times;
+mod write_batches;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -60,12 +61,22 @@ struct Scene {
 }
 
 fn start_gateway(pool: &Pool, index: usize, threads: usize, cluster_port: Option<u16>) -> Vec<Thread> {
+    start_gateway_with(Order::Strict, pool, index, threads, cluster_port)
+}
+
+fn start_gateway_with(
+    order: Order,
+    pool: &Pool,
+    index: usize,
+    threads: usize,
+    cluster_port: Option<u16>,
+) -> Vec<Thread> {
     let wall_skew_ms = pool.recipe.wall_skew_ms as i64 * if index.is_multiple_of(2) { 1 } else { -1 };
     let process =
         |thread| Process::new(format!("gateway{index}.{thread}"), Clock { wall_skew_ms, ..Clock::TRUE });
     let processes: Vec<_> = (0..threads).map(process).collect();
     let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
-    let services = Service::standalone(&hosts, &pool.recipe.client, Order::Strict, cluster_port);
+    let services = Service::standalone(&hosts, &pool.recipe.client, order, cluster_port);
     let start = |((process, host), service): ((_, Rc<dyn Host>), _)| {
         let service: Rc<Service> = Rc::new(service);
         let (running, addresses) = (service.clone(), pool.addresses());
@@ -151,11 +162,11 @@ impl Scene {
     }
 
     /// Sends random pipelines until the storm ends. Only one client may be the `writer`.
-    async fn keep_sending(&self, writer: bool) {
+    async fn keep_sending(&self, writer: bool, depth_max: usize) {
         let world = &self.pool.world;
         let mut client = self.connect();
         while self.goes_on() {
-            let depth = world.dice.within(1..=PIPELINE_DEPTH_MAX);
+            let depth = world.dice.within(1..=depth_max);
             let acknowledged = self.log.borrow().last_acknowledged();
             let steps = Vec::from_iter((0..depth).map(|_| self.draw_step(writer)));
             let commands = Vec::from_iter(steps.iter().map(|step| self.command(step)));
@@ -220,9 +231,13 @@ impl Scene {
     }
 
     fn restart_gateway(&self, index: usize) {
+        self.restart_gateway_with(Order::Strict, index);
+    }
+
+    fn restart_gateway_with(&self, order: Order, index: usize) {
         let places = index * self.threads_per_gateway..(index + 1) * self.threads_per_gateway;
         self.threads.borrow()[places.clone()].iter().for_each(|thread| self.pool.world.kill(&thread.process));
-        let new = start_gateway(&self.pool, index, self.threads_per_gateway, None);
+        let new = start_gateway_with(order, &self.pool, index, self.threads_per_gateway, None);
         self.threads.borrow_mut().splice(places, new);
     }
 
@@ -268,7 +283,11 @@ enum Step {
 }
 
 async fn storm(scene: Scene) -> Result<(), String> {
-    scene.under_faults(join_all((0..=READERS).map(|client| scene.keep_sending(client == 0)))).await?;
+    scene
+        .under_faults(join_all(
+            (0..=READERS).map(|client| scene.keep_sending(client == 0, PIPELINE_DEPTH_MAX)),
+        ))
+        .await?;
     scene.log.borrow().judge()
 }
 

@@ -1,12 +1,25 @@
 //! A client that is not known may give all replies of a pipeline one timeout, and then send the whole again.
 
-use super::backlogs::play;
+use gateway::Order;
+
+use super::backlogs::{self, SOCKET_BYTES};
+use super::{Client, Scene};
 use crate::recipe::ms;
 
 const INCREMENTS: &str = "INCR a\r\nINCR b\r\n";
 /// With frames of 1 ms, these take many seconds.
 const ROUNDS: usize = 600;
 const CURE: &str = "CLIENT PATIENT ON or ppool gateway --patient";
+
+/// The gateway makes no batches, for these pipelines would then be too quick to need patience.
+fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
+    backlogs::play(async move |scene, _| {
+        scene.restart_gateway_with(Order::Serial, 0);
+        let mut client = scene.connect_with(0, SOCKET_BYTES);
+        assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
+        script(scene, client).await
+    });
+}
 
 #[test]
 fn a_client_that_is_not_known_gets_all_replies_of_a_pipeline_that_has_written_within_one_timeout() {

@@ -191,7 +191,7 @@ impl<'a> FlatWrite<'_, 'a> {
     }
 
     /// The base, unless it has something that the next state would have to carry on or to leave out.
-    pub async fn base(&mut self) -> Option<&State> {
+    pub async fn base(&mut self, takes_intents: bool) -> Option<&State> {
         for replica in self.sources() {
             self.hear_record(replica).await?;
         }
@@ -199,8 +199,10 @@ impl<'a> FlatWrite<'_, 'a> {
         let level = self.flat.era.map.partition(self.flat.bucket.partition).growth.level();
         let is_at_home =
             |entry: &Entry| self.flat.geometry().index_of(level, entry) == self.flat.bucket.index;
-        (self.are_alike() && base.has_only_values() && (level == 0 || base.entries.iter().all(is_at_home)))
-            .then_some(base)
+        (self.are_alike()
+            && base.has_only_values(takes_intents)
+            && (level == 0 || base.entries.iter().all(is_at_home)))
+        .then_some(base)
     }
 
     /// Reads and checks the blobs of some of the base's `entries`, if they are small.
