@@ -106,7 +106,7 @@ pub fn name(
     }
     let mut untied = None;
     if !shared.large_tags.is_empty()
-        && !matches!(origin, Origin::Get | Origin::Transaction)
+        && !matches!(origin, Origin::Get | Origin::Transaction | Origin::Spread)
         && let [(name, fingerprint)] = &mut named[..]
     {
         *name = map.geometry.key_of(std::mem::take(name));
