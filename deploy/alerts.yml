@@ -64,7 +64,7 @@ groups:
         expr: absent(ppool_free_list_bytes) unless on () max(ppool_box_up) == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Puts stop when the free list is empty: without meta, space is collected only for gets and deletes"}
+        annotations: {summary: "No meta sweeps. The leading mender stands in, on one thread; without it, puts stop when the free list is empty"}
 
       # Not ppool_free_list_bytes, which counts the reserve that puts cannot use, and is gone when meta is.
       - alert: FreeListLow

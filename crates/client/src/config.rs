@@ -18,6 +18,10 @@ pub struct Config {
     // Gain: 940 thousand calls a second with eight, against 120 (journal/client-threads.md). One by default, as a box has
     // only so many leases, and several threads poll under load. Raise it when the one is busy.
     pub threads: usize,
+    /// The rack or zone that this program runs in, as the pool's boxes name it. Values are then read from a copy there.
+    // Gain: only a header crosses zones (journal/reading-by-rack.md). Off, for no program can tell its rack. Set it wherever
+    // traffic between racks is slow or costs money.
+    pub rack: Option<String>,
     /// The memory for values that are read again and again. A cached value is checked at each get, so it
     /// is never stale.
     pub cache_bytes: usize,
@@ -39,6 +43,7 @@ impl Default for Config {
         Config {
             timeout: Duration::from_secs(2),
             threads: 1,
+            rack: None,
             cache_bytes: 32 << 20,
             node_cache: NodeCache::new(256 << 20),
             calls_max: 16 << 10,

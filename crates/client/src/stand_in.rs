@@ -49,7 +49,7 @@ impl Sweeps {
                     plan: &lease.plan,
                     marks_max: MARKS_MAX,
                     patience: context.timing.hang_up_after / 4,
-                    defers: true,
+                    is_for_reads: true,
                 };
                 stand_in.run().await;
                 under_way.update(|boxes| boxes.without(box_id));

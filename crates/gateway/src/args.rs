@@ -94,6 +94,10 @@ pub struct Args {
     /// Memory for the parts of large collections that are in use. Ten million members of a sorted set take about 1,000
     #[arg(long, default_value_t = 1024)]
     pub collections_mib: usize,
+    /// The rack or zone that this gateway runs in, as in the pool file. Values are then read from a copy there
+    // See `client::Config::rack` for the gain, and why it is off.
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub rack: Option<String>,
     /// The deadline of one call to the pool
     #[arg(long, default_value_t = 2000)]
     pub timeout_ms: u64,

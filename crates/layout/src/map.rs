@@ -184,8 +184,10 @@ pub struct Partition {
     pub forgotten_from: Generation,
     /// The deeds of forgotten moves that have been followed since.
     pub followed: Vec<Deed>,
-    /// That of a lost replica means nothing.
+    /// That of a lost replica is where it was last.
     sites: PerReplica<Site>,
+    /// The positions that [belong](Partition::berth) on another box than the one in `sites`.
+    berths: Vec<(Replica, BoxId)>,
 }
 
 impl Partition {
@@ -198,6 +200,7 @@ impl Partition {
             forgotten_from: Generation::default(),
             followed: Vec::new(),
             sites: PerReplica([a, b, c, Site::default()]),
+            berths: Vec::new(),
         }
     }
 
@@ -205,6 +208,22 @@ impl Partition {
     #[inline]
     pub fn site(&self, replica: Replica) -> Option<Site> {
         (self.membership.status(replica) != protocol::Status::Lost).then(|| self.sites[replica])
+    }
+
+    /// The box on which a position belongs. It only guides the mender's moves, and may have left the pool.
+    pub fn berth(&self, position: Replica) -> BoxId {
+        self.distant_berth(position).unwrap_or(self.sites[position].box_id)
+    }
+
+    /// The same if that has been set, and the replica has not been there since.
+    pub fn distant_berth(&self, position: Replica) -> Option<BoxId> {
+        self.berths.iter().find(|it| it.0 == position).map(|it| it.1)
+    }
+
+    /// With `None` the position belongs wherever its replica is.
+    pub fn set_berth(&mut self, position: Replica, berth: Option<BoxId>) {
+        self.berths.retain(|it| it.0 != position);
+        self.berths.extend(berth.map(|berth| (position, berth)));
     }
 
     /// The replicas that exist.
@@ -286,6 +305,7 @@ impl Partition {
         let activated = proof.activate(&mut self.membership);
         if let (Some(moved), None) = (moving, self.membership.moving()) {
             self.sites[moved.position] = self.sites[Replica::Incoming];
+            self.berths.retain(|&berth| berth != (moved.position, self.sites[moved.position].box_id));
         }
         activated
     }

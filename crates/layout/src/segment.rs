@@ -153,6 +153,20 @@ impl Segment {
         if let Segment::Ready { free_bytes, .. } = self { free_bytes.into() } else { 0 }
     }
 
+    /// The free bytes that it cannot offer: in holes that are too small, or too many for its list.
+    pub fn crumb_bytes(self) -> u64 {
+        let Segment::Ready { free_bytes, room_bytes, .. } = self else { return 0 };
+        // The room is rounded down by up to a sixteenth.
+        free_bytes.saturating_sub(room_bytes + room_bytes / 16).into()
+    }
+
+    /// Whether a box with these segments is short of room for puts, and would gain much if its holes were joined.
+    pub fn are_crumbled(segments: &[Segment], capacity_bytes: u64) -> bool {
+        let room_bytes: u64 = segments.iter().map(|it| it.room_in(Tier::Put)).sum();
+        let crumb_bytes: u64 = segments.iter().map(|it| it.crumb_bytes()).sum();
+        room_bytes < capacity_bytes / 8 && crumb_bytes > (room_bytes / 2).max(capacity_bytes / 32)
+    }
+
     /// The room that this segment offers in exactly that tier.
     pub fn room_in(self, wanted: Tier) -> u64 {
         match self {

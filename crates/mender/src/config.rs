@@ -9,6 +9,10 @@ use replica::Timing;
 pub struct Config {
     /// How long a box may be away before its replicas are rebuilt on the others.
     pub rebuild_after: Duration,
+    /// The same for those that fit only in a rack that has another of their partition. It counts where it is longer.
+    // Gain: a zone that returns can at once stand in for another. Zero, as keys have two copies meanwhile. Raise it where a
+    // second zone is likelier to fail for a while than a disk for good (journal/guests.md).
+    pub share_racks_after: Duration,
     /// How long restarted replicas wait for a third box that answers too slowly to catch up from.
     pub wait_for_third: Duration,
     /// Workers share a replica out in ranges of at least this many buckets.
@@ -32,6 +36,8 @@ pub struct Config {
     pub quiet_round_every: Duration,
     /// How long a box may take to answer, and a server to acknowledge an epoch.
     pub patience: Duration,
+    /// How long a meta's heartbeat may stand still, on a box that lacks room, before the leader sweeps in its place.
+    pub meta_silence: Duration,
     /// How long the work on one bucket may take.
     pub timeout: Duration,
     /// For the node that runs the mender's steps.
@@ -54,6 +60,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             rebuild_after: Duration::from_secs(60),
+            share_racks_after: Duration::ZERO,
             wait_for_third: Duration::from_secs(3),
             range_buckets: 2048,
             // That is about 1.1 keys for each bucket.
@@ -67,6 +74,7 @@ impl Default for Config {
             round_every: Duration::from_millis(100),
             quiet_round_every: Duration::from_millis(250),
             patience: Duration::from_secs(1),
+            meta_silence: meta::Config::default().take_over_after / 2,
             timeout: Duration::from_secs(5),
             // Grace waits for the idlest node.
             timing: Timing { poll_every: Duration::from_millis(25), ..Timing::default() },

@@ -198,6 +198,8 @@ impl Mender {
             growth::grow::run(leader).boxed_local(),
             membership::requests::run(leader).boxed_local(),
             repair::stand_in::run(leader).boxed_local(),
+            repair::stand_in::look_ahead(leader).boxed_local(),
+            growth::crumbs::run(leader).boxed_local(),
             worker::scrub::mend_reported(leader, kit).boxed_local(),
         ];
         let mut duties: FuturesUnordered<_> = duties.into_iter().collect();

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use fabric::{Broken, Flush, Link};
-use layout::{Plan, Segment, Tier, room_in};
+use layout::{Findings, Plan, Scratch, Segment, Series, Tier, room_in};
 
 use crate::sweep::{Breather, Marks, segment_table};
 
@@ -18,7 +18,11 @@ pub struct Harvest {
 /// Call it only after grace.
 pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harvest, Broken> {
     let geometry = &plan.geometry;
-    let table = segment_table(link, plan).await?;
+    let notch = link.read(Series::NOTCH_ADDRESS, 8, Flush::No).word();
+    let (table, notch) = futures::try_join!(segment_table(link, plan), notch)?;
+    if marks.are_outdated_by(notch) {
+        marks.segments.clear();
+    }
     let mut lacking = Tier::ALL.map(|tier| tier.reserve_bytes(geometry, plan.segments));
     let mut unused_bytes = plan.capacity_bytes().saturating_sub(marks.live_bytes);
     let (mut found, mut breather) = (Vec::new(), Breather::default());
@@ -54,6 +58,12 @@ pub async fn restock(link: &Link, plan: &Plan, mut marks: Marks) -> Result<Harve
         *tier = short;
         lacking[short as usize] = lacking[short as usize].saturating_sub((*room_bytes).into());
     }
+
+    let mut segments = Vec::from_iter(table.iter().map(|&word| Segment::from_word(word)));
+    found.iter().for_each(|&(segment, _, ready, _)| segments[segment as usize] = ready);
+    let is_crumbled = Segment::are_crumbled(&segments, plan.capacity_bytes());
+    let findings = Findings { replica_bytes: marks.replica_bytes, is_crumbled };
+    link.write(Scratch::of(link.greeting()).findings, &findings.to_word().to_le_bytes(), Flush::No);
 
     found.retain(|&(_, word, ready, _)| ready.to_word() != word);
     let mut gained_bytes = 0;

@@ -3,7 +3,7 @@
 //! A **mark** is a run of live bytes, and takes 8. Neighbours are merged as they come. So a box never needs more marks than
 //! a quarter of the records that it has room for, if those lie at random, however full it is.
 
-use layout::{Extent, Hole, Plan};
+use layout::{Extent, Hole, Plan, Series};
 
 use crate::reach::Run;
 
@@ -20,6 +20,10 @@ pub struct Marks {
     pub segments: Vec<Option<Aside>>,
     /// On the whole box.
     pub live_bytes: u64,
+    /// Those of the mean active replica, if the box has one.
+    pub replica_bytes: Option<u64>,
+    /// The word of the box's rollback counter, before any head was read.
+    pub(crate) notch: Option<(Series, u64)>,
     count: usize,
     /// The runs of slots in which a head, or a record that points outside itself, could not be read.
     pub(crate) unread: Vec<Run>,
@@ -83,12 +87,28 @@ impl Marks {
     pub const BYTES_EACH: u64 = 12;
 
     pub(crate) fn new(first: u32, segments: Vec<Option<Aside>>) -> Marks {
-        Marks { first, segments, live_bytes: 0, count: 0, unread: Vec::new() }
+        Marks {
+            first,
+            segments,
+            live_bytes: 0,
+            replica_bytes: None,
+            notch: None,
+            count: 0,
+            unread: Vec::new(),
+        }
     }
 
     /// The first segment that this pass does not cover.
     pub fn end(&self) -> u32 {
         self.first + self.segments.len() as u32
+    }
+
+    /// Whether the box has gone back under its connections, if its rollback counter is now this `word`. It may then need
+    /// what is not marked.
+    pub fn are_outdated_by(&self, word: u64) -> bool {
+        self.notch.is_some_and(|(series, before)| {
+            series.notch(word).is_some_and(|now| Some(now) < series.notch(before))
+        })
     }
 
     /// Whether every segment has been set aside, and every record read.

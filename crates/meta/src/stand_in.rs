@@ -1,4 +1,4 @@
-//! One sweep by somebody who is not a meta. A get sometimes has to write, so gets would stop without any.
+//! One sweep by somebody who is not a meta. Without any, puts would stop, and so would the gets that have to write.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -23,12 +23,13 @@ pub struct StandIn<'a> {
     pub marks_max: usize,
     /// How long meta's heartbeat must stand still, and how long servers have to acknowledge an epoch.
     pub patience: Duration,
-    /// It waits that long even if meta's slot is free, so that one with more memory comes first.
-    pub defers: bool,
+    /// It is a server, which sweeps only for its own reads. It waits that long even if meta's slot is free, so that one
+    /// with more memory comes first.
+    pub is_for_reads: bool,
 }
 
 impl StandIn<'_> {
-    /// Whether somebody has found the reserves of a box in use, and no sweep has begun since.
+    /// Whether somebody has found a box without room, and no sweep has begun since.
     pub async fn is_needed(link: &Link) -> bool {
         let wanted = link.read(Scratch::of(link.greeting()).sweep_wanted, 8, Flush::No);
         wanted.word().await == Ok(board::SWEEP_NEEDED)
@@ -42,15 +43,12 @@ impl StandIn<'_> {
             Some(Vec::from_iter(layout::words(&slot)))
         };
         let before = metas_slot().await?;
-        if before[0] != 0 || self.defers {
+        if before[0] != 0 || self.is_for_reads {
             host.sleep(patience).await;
             metas_slot().await.filter(|after| *after == before)?;
             StandIn::is_needed(watch).await.then_some(())?;
         }
-        tracing::warn!(
-            address,
-            "the reserves are running out, and no meta sweeps: standing in; start a meta"
-        );
+        tracing::warn!(address, "room is running out, and no meta sweeps: standing in; start a meta");
         let mut next = self.take_turn(before[0], 0).await?;
         // A large box needs many passes, and between them a meta that has come back takes over.
         while next < self.plan.segments {
@@ -92,7 +90,7 @@ impl StandIn<'_> {
         let last = Outlook::from_word(link.read(Outlook::ADDRESS, 8, Flush::No).word().await?);
         // Servers judge by this how full the box is, so what the last sweep saw stands until this one ends.
         let unused_bytes = if last.beat == 0 { plan.capacity_bytes() } else { last.unused_bytes };
-        let mut outlook = Outlook { beat: last.beat, unused_bytes, is_stand_in: true };
+        let mut outlook = Outlook { beat: last.beat, unused_bytes, is_for_reads: self.is_for_reads };
         let sweep = async {
             let (table, _) = sweep::settled_table(host, link, plan, patience).await?;
             let mut marks = sweep::mark(link, plan, &table, first, marks_max, Pace::Hurried).await?;

@@ -200,6 +200,8 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             "healthy   every key has three boxes, which agree in a sample of {buckets_compared} of {} buckets; `ppool check` compares all",
             status.buckets
         )?;
+    } else if status.is_whole {
+        writeln!(output, "CUT       every key has three boxes, but the mender does not reach them all")?;
     } else if *partitions_down > 0 {
         writeln!(
             output,
@@ -217,6 +219,12 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
         writeln!(
             output,
             "RACKS     {sharing} in {partitions} keys have two or three copies in one rack; they move apart once three racks have room"
+        )?;
+    }
+    for admin::BoxStatus { address, .. } in status.boxes.iter().filter(|entry| entry.is_cut_off) {
+        writeln!(
+            output,
+            "CUT       {address} serves, but the mender does not reach it; mend the link. Until then a meta that reaches it copies what it misses"
         )?;
     }
     if status.lacks_witnesses {
@@ -270,6 +278,19 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     crate::sweepers::warn(output, &status.boxes)?;
     let (free, capacity) = (HumanBytes(status.free_bytes), HumanBytes(status.capacity_bytes));
     writeln!(output, "space     {free} free of {capacity}, in which each value is stored three times")?;
+    let forecast = match (status.box_loss_fits, status.rack_loss_fits) {
+        (Some(true), Some(true)) => {
+            Some("the loss of any box or rack would fit: the others have room to rebuild its copies")
+        }
+        (Some(true), _) => {
+            Some("the loss of any box would fit, but that of a rack would leave some keys with two copies")
+        }
+        (Some(false), _) => {
+            Some("the loss of a box would not fit: some keys would have two copies until it is replaced")
+        }
+        (None, _) => None,
+    };
+    forecast.iter().try_for_each(|forecast| writeln!(output, "spare     {forecast}"))?;
     writeln!(
         output,
         "writable  {} more of keys, values and their headers\n",

@@ -127,6 +127,9 @@ pub struct MenderArgs {
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
+    /// Wait this long before rebuilding a replica in a rack that has another of its keys [default: as --rebuild-after]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    share_racks_after: Option<Duration>,
     /// After a box has restarted, wait this long for another of its partitions that answers too slowly [default: 3]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait_for_third: Option<Duration>,
@@ -195,6 +198,7 @@ pub fn run_mender(args: MenderArgs) -> Result<()> {
     };
     let mut config = mender::Config::default();
     config.rebuild_after = args.rebuild_after.unwrap_or(config.rebuild_after);
+    config.share_racks_after = args.share_racks_after.unwrap_or(config.share_racks_after);
     config.wait_for_third = args.wait_for_third.unwrap_or(config.wait_for_third);
     config.scrub_bytes_per_s = args.scrub_rate.unwrap_or(config.scrub_bytes_per_s);
     config.threads = args.threads;

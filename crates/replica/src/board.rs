@@ -237,7 +237,7 @@ pub fn ask_for_sweep(link: &Link) {
 }
 
 /// The same, but if no meta does, another will stand in.
-pub(crate) fn insist_on_sweep(link: &Link) {
+pub fn insist_on_sweep(link: &Link) {
     link.write(Scratch::of(link.greeting()).sweep_wanted, &SWEEP_NEEDED.to_le_bytes(), Flush::No);
 }
 

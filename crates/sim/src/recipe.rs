@@ -162,6 +162,7 @@ impl Recipe {
         };
         let dice = &whole.named("client");
         let client = client::Config {
+            rack: None,
             timeout: ms(dice.pick(&[40, 200, 600])),
             cache_bytes: dice.pick(&[0, 2 << 10, 64 << 10, 64 << 10]),
             node_cache: client::NodeCache::new(0),
@@ -174,6 +175,7 @@ impl Recipe {
         let dice = &whole.named("meta");
         let meta = meta::Config {
             only: Vec::new(),
+            timing: client.timing.clone(),
             poll_every: ms(dice.pick(&[8, 20])),
             idle_sweep_every: ms(dice.pick(&[10, 60, 300])),
             quiet_sweep_every: ms(1500),
@@ -187,6 +189,7 @@ impl Recipe {
         let dice = &whole.named("mender");
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
+            share_racks_after: ms(0),
             wait_for_third: ms(dice.pick(&[500, 10, 80])),
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
             occupied_share_max: 0.0,
@@ -200,6 +203,7 @@ impl Recipe {
             round_every: ms(dice.pick(&[15, 30])),
             quiet_round_every: ms(30),
             patience: ms(dice.pick(&[40, 100])),
+            meta_silence: meta.take_over_after / 2,
             timeout: ms(300),
             timing,
         };
@@ -282,6 +286,8 @@ impl Recipe {
         recipe.copies_notes = !recipe.geometry.seed.is_multiple_of(8);
         recipe.harms_several_boxes = dice.one_in(4);
         recipe.racks = dice.pick(&[0, 0, 3, 4]);
+        recipe.client.rack =
+            (recipe.racks > 0 && recipe.geometry.seed.is_multiple_of(2)).then(|| "rack0".into());
         recipe.scans = dice.one_in(5);
         recipe.ends_in_siege = dice.one_in(3);
         recipe.mix.repeat_one_in = dice.pick(&[0, 0, 0, 2]);

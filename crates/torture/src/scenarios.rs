@@ -130,8 +130,12 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     let writer = run.start_many(1, "--load fill --pause-us 20000", 20)?[0];
     let watch = run.pool.watch_free_lists(run.pool.map()?.geometry);
     run.pool.kill(&run.pool.names("meta"))?;
-    let (down_ns, free_list_before) = (now_ns(), free_list_bytes(run)?);
+    let (down_ns, calls) = (now_ns(), 2 * free_list_bytes(run)? / LARGE_BYTES as u64);
     run.say("meta is killed");
+    let helped = run.complete(&format!("--load fill --depth 16 --calls {calls}"), "the mender stands in")?;
+    run.pool.kill(&run.pool.names("mender"))?;
+    let (alone_ns, free_list_before) = (now_ns(), free_list_bytes(run)?);
+    run.say("the mender is killed too");
     let filler = run.complete("--load fill --depth 16 --until-full", "the free list has run out")?;
     let (full_ns, free_list_after) = (now_ns(), free_list_bytes(run)?);
     run.say("the free list has run out");
@@ -148,8 +152,12 @@ pub fn meta_down(run: &mut Run, _: &Settings) -> Result<()> {
     run.window("meta down and back", began_ns, Rule::Steady)?;
 
     let (record, writers) = (run.record()?, [writer, filler]);
-    let puts = record.calls_of(&writers).filter(|call| down.contains(call));
-    let refusals = puts.clone().filter(|call| call.outcome == Outcome::NotDone(Refusal::Full)).count();
+    let is_refused = |call: &&history::Call| call.outcome == Outcome::NotDone(Refusal::Full);
+    let early_refusals = record.calls_of(&[helped]).filter(is_refused).count();
+    let figures = format!("{early_refusals} of {calls} puts, twice the free list, were refused as full");
+    run.verdicts.push(Verdict::new("4 the mender stands in", early_refusals == 0, figures));
+    let puts = record.calls_of(&writers).filter(|call| down.contains(call) && call.called_ns > alone_ns);
+    let refusals = puts.clone().filter(is_refused).count();
     let written = Tally::of(puts).writes * LARGE_BYTES as u64;
     let full =
         Tally::of(record.history.calls.iter().filter(|call| down.contains(call) && call.called_ns > full_ns));

@@ -94,6 +94,9 @@ impl Server {
             replica::connect_as(tenant, host, addresses, config.timing.clone().within_bounds(), timeout)
                 .await?;
         node.become_server();
+        if let Some(rack) = &config.rack {
+            node.settle_in(rack);
+        }
         let owner = Rc::new(Owner(node.clone()));
         if !node.context.clock.await_check(timeout).await {
             let reason = "no box answered when clocks were compared; run `ppool status`".into();

@@ -77,10 +77,14 @@ impl LargeReads {
         Room { _permit: self.room.acquire_many(permits(bytes)).await.ok() }
     }
 
-    /// [`Step::record`]. The value that it holds comes along if that is `wanted`, and there is room.
+    /// [`Step::record`]. The value that it holds comes along if that is `wanted`, there is room, and no copy is nearer.
     pub async fn record(&self, step: &Step, source: Replica, wanted: bool) -> Result<Rc<Record>, Fault> {
         let room = match step.slot(source).sound_head(step.geometry(), step.bucket) {
-            Some(Head::Record { extent, .. }) if wanted => self.try_reserve(extent.bytes as usize),
+            Some(Head::Record { extent, .. })
+                if wanted && step.nearer(source, extent.bytes as usize).is_none() =>
+            {
+                self.try_reserve(extent.bytes as usize)
+            }
             _ => None,
         };
         step.record(source, room.is_some()).await

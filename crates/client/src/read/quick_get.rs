@@ -56,10 +56,16 @@ impl<'a> QuickGet<'a> {
             self.shared.context().stats().cache_hits += 1;
             cached
         } else {
-            let mut reading = self.read(flat, holder, is_subject)?;
+            let near = flat.nearer(holder);
+            let mut reading = self.read(flat, near.unwrap_or(holder), is_subject)?;
+            let believed = if near.is_some() { Some(self.read(flat, holder, false)?) } else { None };
             check =
                 (!(is_subject && summary.plain) && reads_deadlines.asks()).then(|| flat.ask_clock(holder));
-            let found = self.value(flat, &mut reading).await?;
+            let (author, found) = self.value(flat, &mut reading).await?;
+            if let Some(believed) = believed {
+                // The nearer replica may have a twin.
+                (Box::pin(self.author(flat, believed)).await? == author).then_some(())?;
+            }
             // The cache knows a state by its rank, so it must get no twin.
             flat.confirm().await?;
             let Some((entry, value)) = found else { return Some(Found::absent_at(rank)) };
@@ -92,16 +98,30 @@ impl<'a> QuickGet<'a> {
         Some(Reading { holder, extent, room, ticket })
     }
 
-    /// The key's entry if it has one, and where its checked value is in the answer that `reading` then has.
+    /// The author of the state in a record.
+    async fn author(&self, flat: &Flat<'_>, mut reading: Reading<'a>) -> Option<u64> {
+        loop {
+            match flat.parse(reading.holder, flat.answer(reading.holder, &reading.ticket).await?) {
+                Parsed::Sound(header) => return Some(header.state.author),
+                Parsed::Longer(length) if length <= reading.extent.bytes as usize => {
+                    reading.ticket =
+                        flat.lease(reading.holder).reader().read(reading.extent.address, length, Flush::No);
+                }
+                _ => return None,
+            }
+        }
+    }
+
+    /// The state's author, the key's entry if it has one, and where its checked value is in the answer that `reading` then has.
     #[inline]
     async fn value(
         &self,
         flat: &Flat<'_>,
         reading: &mut Reading<'a>,
-    ) -> Option<Option<(Entry, Range<usize>)>> {
+    ) -> Option<(u64, Option<(Entry, Range<usize>)>)> {
         let (holder, geometry) = (reading.holder, &self.shared.node.geometry);
         let link = flat.lease(holder).reader();
-        let entry = loop {
+        let (author, entry) = loop {
             let bytes = flat.answer(holder, &reading.ticket).await?;
             match &flat.parse(holder, bytes) {
                 Parsed::Sound(header) if header.state.guarded => return None,
@@ -109,9 +129,10 @@ impl<'a> QuickGet<'a> {
                     let mut parts = header.state.parts(self.fingerprint);
                     let Some(&entry) = parts.next() else {
                         let has_left = geometry.has_left(&header.state.entries, self.key, self.fingerprint);
-                        return (!has_left).then_some(None);
+                        return (!has_left).then_some((header.state.author, None));
                     };
-                    break (parts.next().is_none() && !entry.is_in_pieces()).then_some(entry)?;
+                    break (parts.next().is_none() && !entry.is_in_pieces())
+                        .then_some((header.state.author, entry))?;
                 }
                 &Parsed::Longer(length) if length <= reading.extent.bytes as usize => {
                     reading.ticket = link.read(reading.extent.address, length, Flush::No);
@@ -127,6 +148,6 @@ impl<'a> QuickGet<'a> {
         }
         let end = start + entry.blob_bytes();
         let value = flat.answer(holder, &reading.ticket).await?[start..end].strip_prefix(self.key)?;
-        entry.vouches_for(geometry, value).then(|| Some((entry, end - value.len()..end)))
+        entry.vouches_for(geometry, value).then(|| (author, Some((entry, end - value.len()..end))))
     }
 }

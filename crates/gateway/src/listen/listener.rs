@@ -169,7 +169,7 @@ pub fn run(
         threads.push(Thread { connections, load: Arc::default() });
         let cache_bytes =
             if args.homes().contains(&index) { (args.cache_mib << 20) / args.homes().len() } else { 0 };
-        let config = client::Config { cache_bytes, ..config.clone() };
+        let config = client::Config { cache_bytes, rack: args.rack.clone(), ..config.clone() };
         let work = serve_thread(
             shared.clone(),
             inboxes.clone(),

@@ -19,8 +19,10 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
     if let Some(objection) = request.objection(&map) {
         return Err(Error::Refused(objection));
     }
-    if let (Request::Add { address, .. } | Request::AddWitness { address, .. }, false) =
-        (&request, is_granted(&map))
+    if let Request::Add { address, .. }
+    | Request::AddWitness { address, .. }
+    | Request::Replace { address, .. } = &request
+        && map.find_any(address).is_none()
     {
         let link = host.connect(address).await?;
         let found = visit(&*host, &link, Identity::read(&link)).await?;

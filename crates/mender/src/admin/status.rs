@@ -5,10 +5,13 @@ use std::rc::Rc;
 
 use fabric::{Broken, ConnectError, Flush, Host, Link};
 use futures::future::join_all;
-use layout::{BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Segment, Tier, WitnessBox};
+use layout::{
+    BoxId, META_SLOT, Map, Member, Partition, SERVER_SLOTS_START, Scratch, Segment, Tier, Unreached,
+    WitnessBox,
+};
 use meta::Strain;
 use meta::sweep::segment_table;
-use protocol::{BoxSet, Replica};
+use protocol::BoxSet;
 use replica::{Outlook, board};
 use serde::Serialize;
 
@@ -19,11 +22,12 @@ use super::speed::{SlowBox, slow_boxes};
 use crate::boxes::session::Identity;
 use crate::plan::lists;
 use crate::plan::placement::{self, Presence};
+use crate::plan::weights::{self, Weights};
 
 /// Bytes are those on the boxes, so a value counts three times.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// The pool is whole, and no partition is fragile for want of a witness that the pool has.
+    /// The pool is whole, the mender reaches every box that serves, and no partition is fragile for want of a witness that the pool has.
     pub healthy: bool,
     /// Every partition has three active replicas on boxes that serve. Those may still [lag](super::compare()).
     pub is_whole: bool,
@@ -45,6 +49,10 @@ pub struct Status {
     pub partitions_fragile: u32,
     /// Those of which one rack has two replicas or more.
     pub partitions_sharing_a_rack: u32,
+    /// Whether the others have room to rebuild every replica of any one box. `None` unless the pool is whole and has been swept.
+    pub box_loss_fits: Option<bool>,
+    /// The same for any one rack.
+    pub rack_loss_fits: Option<bool>,
     pub replicas_active: u32,
     /// Replicas that are yet to be rebuilt or moved, and drained boxes that are yet to leave.
     pub moves_left: u32,
@@ -82,6 +90,8 @@ pub struct BoxStatus {
     pub rack: String,
     pub state: BoxState,
     pub draining: bool,
+    /// It serves, but the mender that has led last could not connect to it.
+    pub is_cut_off: bool,
     /// It has a vote on the map.
     pub votes: bool,
     pub replicas: u32,
@@ -94,6 +104,8 @@ pub struct BoxStatus {
     /// What puts can still take, counting garbage that a running meta is yet to collect. At zero the box is full.
     /// `None` if its space could not be read.
     pub room_bytes: Option<u64>,
+    /// The live bytes of its mean replica, as of the last sweep.
+    pub replica_bytes: Option<u64>,
     pub leases: u32,
     /// These two are meta's [`Strain`].
     pub sweep_strain_percent: u16,
@@ -121,12 +133,18 @@ impl fmt::Display for BoxState {
 
 pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, Error> {
     let map = find_map(&*host, addresses).await?;
-    let (mut boxes, mut witness_boxes) = futures::join!(
+    let (boxes, mut witness_boxes) = futures::join!(
         join_all(map.members().map(|(box_id, member)| box_status(&*host, &map, box_id, member))),
         join_all(map.witness_boxes.iter().map(|(&box_id, it)| witness_status(&*host, &map, box_id, it))),
     );
+    let unreached = Unreached::latest(boxes.iter().map(|it| &it.1)).boxes;
+    let mut boxes = Vec::from_iter(boxes.into_iter().map(|it| it.0));
+    for ((box_id, _), it) in map.members().zip(&mut boxes) {
+        it.is_cut_off = it.state == BoxState::Up && unreached.contains(box_id);
+    }
     let service = survey(&*host, &map, &mut boxes, &mut witness_boxes).await;
-    let state = |box_id| map.members().zip(&boxes).find(|((id, _), _)| *id == box_id).map(|(_, it)| it.state);
+    let status_of = |box_id| map.members().zip(&boxes).find(|((id, _), _)| *id == box_id).map(|(_, it)| it);
+    let state = |box_id| status_of(box_id).map(|it| it.state);
     let present = boxes_that(&map, &boxes, &witness_boxes, |state| state == BoxState::Up);
     let up = map.members_that(|box_id, _| present.contains(box_id));
     let partitions = map.partitions.len() as u32;
@@ -150,14 +168,17 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         (false, false) => Presence::Away,
     };
     let presence: Vec<_> = BoxId::all().map(presence_of).collect();
-    let to_begin = placement::moves(&map, |box_id| presence[box_id.index()]).len();
+    let weights = Weights::of(&map, |box_id| status_of(box_id)?.replica_bytes);
+    let to_begin = placement::moves(&map, |box_id| presence[box_id.index()], &weights).len();
     let moving = map.partitions.iter().filter(|it| it.membership.moving().is_some()).count();
     let leaving: u32 = boxes.iter().filter(|it| it.draining).map(|it| it.replicas + 1).sum();
     let joining: usize = map.partitions.iter().map(|it| 3 - it.membership.active().len()).sum();
     let writable = |it: &BoxStatus| (it.room_bytes? * u64::from(partitions)).checked_div(it.replicas.into());
     let racks = placement::racks(&map);
-    let shares_a_rack = |it: &&Partition| {
-        racks.iter().any(|rack| it.on(|box_id| rack.contains(box_id)).without(Replica::Incoming).len() > 1)
+    let shares_a_rack = |it: &&Partition| placement::shares_a_rack(it, &racks);
+    let each_fits = |losses: &[BoxSet]| {
+        (whole == partitions).then_some(())?;
+        losses.iter().try_fold(true, |so_far, &lost| Some(so_far && weights.could_rebuild(&map, up, lost)?))
     };
     let level = map.level();
     let to_split = |Partition { growth, .. }: &Partition| {
@@ -181,7 +202,9 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
             as u32,
         lacks_witnesses,
         witness_boxes,
-        healthy: whole == partitions && partitions_fragile <= fragile_at_best,
+        healthy: whole == partitions
+            && boxes.iter().all(|it| !it.is_cut_off)
+            && partitions_fragile <= fragile_at_best,
         is_whole: whole == partitions,
         capacity_bytes: boxes.iter().map(|it| it.capacity_bytes).sum(),
         free_bytes: boxes.iter().map(|it| it.free_bytes).sum(),
@@ -192,6 +215,8 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
         partitions_down: partitions - serving,
         partitions_fragile,
         partitions_sharing_a_rack: map.partitions.iter().filter(shares_a_rack).count() as u32,
+        box_loss_fits: each_fits(&Vec::from_iter(up.iter().map(|it| BoxSet::EMPTY.with(it)))),
+        rack_loss_fits: each_fits(&racks),
         replicas_active: boxes.iter().map(|it| it.replicas_active).sum(),
         moves_left: leaving.max((to_begin + moving).max(joining) as u32),
         boxes,
@@ -263,12 +288,19 @@ async fn witness_status(
     }
 }
 
-async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, member: &Member) -> BoxStatus {
+/// With the bytes of its [`Unreached`], if it serves.
+async fn box_status(
+    host: &(dyn Host + 'static),
+    map: &Map,
+    box_id: BoxId,
+    member: &Member,
+) -> (BoxStatus, Vec<u8>) {
     let mut status = BoxStatus {
         address: member.address.clone(),
         rack: member.rack.clone(),
         state: BoxState::Unreachable,
         draining: member.draining,
+        is_cut_off: false,
         votes: map.voters.all().contains(box_id),
         replicas: map.replicas_on(box_id).count() as u32,
         replicas_active: 0,
@@ -276,6 +308,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         free_bytes: 0,
         free_list_bytes: 0,
         room_bytes: None,
+        replica_bytes: None,
         leases: 0,
         sweep_strain_percent: 0,
         scans_per_sweep: 0,
@@ -285,26 +318,31 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
         let (Some(plan), true) = (map.geometry.plan(member.region_bytes), admitted) else {
             return Some(None);
         };
-        let strain = link.read(layout::Scratch::of(link.greeting()).strain, 8, fabric::Flush::No);
-        let holders = board::holders(link).await.ok()?;
-        let strain = Strain::from_word(strain.word().await.ok()?);
+        let strain = link.read(Scratch::of(link.greeting()).strain, 8, Flush::No);
+        let unreached = link.read(Scratch::of(link.greeting()).unreached, Unreached::BYTES, Flush::No);
+        let (holders, replica_bytes) = futures::join!(board::holders(link), weights::replica_bytes(link));
+        let (holders, strain) = (holders.ok()?, Strain::from_word(strain.word().await.ok()?));
         let table = match visit(host, link, segment_table(link, &plan)).await {
             // Living servers have every lease slot. The box is up, but its space cannot be read.
             Err(Error::Refused(_)) => Vec::new(),
             table => table.ok()?,
         };
-        Some(Some((plan, holders, table, strain)))
+        Some(Some((plan, holders, table, strain, replica_bytes, unreached.await.ok()?)))
     };
     let link = match host.connect(&member.address).await {
         Ok(link) => link,
-        Err(ConnectError::Rejected { .. }) => return BoxStatus { state: BoxState::Rejected, ..status },
-        _ => return status,
+        Err(ConnectError::Rejected { .. }) => {
+            return (BoxStatus { state: BoxState::Rejected, ..status }, Vec::new());
+        }
+        _ => return (status, Vec::new()),
     };
+    let mut unreached = Vec::new();
     match host.unless_silent(&link, PATIENCE, look(&link)).await.flatten() {
         None => {}
         Some(None) => status.state = BoxState::Restarted,
-        Some(Some((plan, holders, table, strain))) => {
-            status.state = BoxState::Up;
+        Some(Some((plan, holders, table, strain, replica_bytes, said))) => {
+            unreached = said.to_vec();
+            (status.state, status.replica_bytes) = (BoxState::Up, replica_bytes);
             (status.sweep_strain_percent, status.scans_per_sweep) = (strain.percent, strain.scans);
             status.replicas_active = map
                 .replicas_on(box_id)
@@ -325,7 +363,7 @@ async fn box_status(host: &(dyn Host + 'static), map: &Map, box_id: BoxId, membe
             status.room_bytes = promised.filter(|_| is_kept).or(listed);
         }
     }
-    status
+    (status, unreached)
 }
 
 /// Whether a meta beats again before a rival would take the box from it.

@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::Refusal;
-use fabric::{Broken, Host};
+use fabric::{Broken, Flush, Host};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::lock::Mutex;
 use futures::stream::FuturesUnordered;
-use layout::{BOXES_MAX, BoxId, Map, MapVersion, Nameplate, TRUST_MAPS_LEAP, Term};
+use layout::{BOXES_MAX, BoxId, Map, MapVersion, Nameplate, TRUST_MAPS_LEAP, Term, Unreached};
 use protocol::election::is_firm;
 use protocol::witness::Secured;
 use protocol::{BoxSet, Deadlock, Disk, Kin, Welcome};
@@ -488,6 +488,12 @@ impl Council {
         let done = join_all(self.sessions().into_iter().map(poll)).await.into_iter().flatten().collect();
         // A change of voters may have overtaken this round.
         if map.version == self.map().version { self.require_majority(&map, done) } else { Ok(()) }
+    }
+
+    /// Tells whoever reads that box which others the leader cannot connect to.
+    pub fn tell_unreached(&self, session: &Session, boxes: BoxSet) {
+        let unreached = Unreached { heartbeat: (self.term, self.heartbeat.get()), boxes };
+        session.link.write(session.scratch().unreached, &unreached.encode(), Flush::No);
     }
 
     /// Writes on one box must not overlap. It also finds out a box whose disk hangs.

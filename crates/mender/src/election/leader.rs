@@ -43,6 +43,8 @@ pub struct Leader<'a> {
     pub damaged: RefCell<BTreeSet<Bucket>>,
     /// When a replica last did not fit on each box.
     pub overflowed: RefCell<BTreeMap<BoxId, Time>>,
+    /// When a meta was last seen to reach each box that the leader does not.
+    pub overheard_at: RefCell<BTreeMap<BoxId, Time>>,
     /// The boxes that have no free array, because they must keep some that the map no longer names.
     pub without_array: RefCell<BTreeSet<BoxId>>,
     /// Since when each box has given its slots too late for a step, while other replicas wait for them.
@@ -81,6 +83,7 @@ impl<'a> Leader<'a> {
             node,
             damaged,
             overflowed,
+            overheard_at: RefCell::default(),
             without_array: RefCell::default(),
             slow_since: RefCell::default(),
             thirds_asked: RefCell::default(),

@@ -8,13 +8,13 @@
 //! All of it goes through one lease. If that ends before the last step, the segments are swept like any server's.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fabric::{Broken, Flush, Host};
 use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use layout::{Array, BoxId, Bucket, Extent, Map, Segment, Tier, level_in, level_word};
+use layout::{Array, BoxId, Bucket, Entry, Extent, Map, Segment, Tier, level_in, level_word};
 use meta::sweep::{self, Run};
 use replica::{Fault, Lease, Step, board};
 
@@ -44,7 +44,7 @@ type HasWon = Shared<LocalBoxFuture<'static, Result<bool, Broken>>>;
 
 impl Drop for Holding {
     fn drop(&mut self) {
-        self.lease.holds_for_index.set(false);
+        self.lease.holdings.update(|count| count - 1);
         let (lease, closed) = (self.lease.clone(), Segment::Closed { nonce: self.nonce }.to_word());
         let close = move |segment: u32| {
             let held = Segment::Held(lease.pass).to_word();
@@ -114,18 +114,17 @@ pub async fn widen(leader: &Leader<'_>, box_id: BoxId, level: u8) -> Result<(), 
 
 async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) -> Result<(), Setback> {
     let Lease { link, plan, .. } = &**lease;
-    let segments = plan.index_segments(level).start..plan.index_segments(had).start;
-    let _holding = hold(leader, lease, segments.clone()).await?;
+    let segments = BTreeSet::from_iter(plan.index_segments(level).start..plan.index_segments(had).start);
+    let holding = hold(leader, lease, &segments, leader.config.timeout * 4).await?;
+    if holding.segments != segments {
+        return Err(Setback::Changed("a server holds the end of a box's heap; check that a meta is running"));
+    }
     // Only now is another mender kept from doing the same, and one may have finished meanwhile.
     if sweep::level(link, plan).await? != had {
         return Err(Setback::Changed("another mender has grown the index"));
     }
 
-    let (_, runs) = sweep::runs(link, plan).await?;
-    // The box's table of arrays may be damaged.
-    let runs = runs.filter(|run| run.first.partition.0 < plan.geometry.partitions);
-    let clearings = stream::iter(runs).map(|run| clear(leader, lease, run, &segments));
-    clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX).try_collect::<()>().await?;
+    clear_all(leader, lease, &segments).await?;
     board::grace(leader.host(), link, leader.config.patience).await?;
 
     let indexes = plan.geometry.buckets_at(had)..plan.geometry.buckets_at(level);
@@ -136,22 +135,34 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
     if found == old { Ok(()) } else { Err(Setback::Changed("the level word has changed")) }
 }
 
-/// A server gives a segment back within seconds, and a sweep frees those of one that has died.
-async fn hold(leader: &Leader<'_>, lease: &Rc<Lease>, segments: Range<u32>) -> Result<Holding, Setback> {
+/// Moves every record out of those of `segments` that no server holds, and leaves them to the next sweep.
+pub async fn vacate(leader: &Leader<'_>, box_id: BoxId, segments: &BTreeSet<u32>) -> Result<(), Setback> {
+    let lease = lease_on(leader, box_id)?;
+    let holding = hold(leader, &lease, segments, Duration::ZERO).await?;
+    clear_all(leader, &lease, &holding.segments).await
+}
+
+/// Those that it can get within `limit`. A server gives a segment back within seconds, and a sweep frees those of one that has died.
+async fn hold(
+    leader: &Leader<'_>,
+    lease: &Rc<Lease>,
+    segments: &BTreeSet<u32>,
+    limit: Duration,
+) -> Result<Holding, Setback> {
     let Lease { link, plan, pass, .. } = &**lease;
     let nonce = leader.host().random() as u32;
     let host = leader.council.host.clone();
     let mut holding =
         Holding { host, lease: lease.clone(), segments: BTreeSet::new(), attempts: Vec::new(), nonce };
-    lease.holds_for_index.set(true);
-    let until = leader.host().now() + leader.config.timeout * 4;
+    lease.holdings.update(|count| count + 1);
+    let until = leader.host().now() + limit;
     loop {
         let table = sweep::segment_table(link, plan).await?;
         let is_free = |&(_, word): &(u32, u64)| {
             Segment::is_plausible(word, &plan.geometry, link.greeting().lease_slots)
                 && !matches!(Segment::from_word(word), Segment::Held(_))
         };
-        let free: Vec<_> = segments.clone().map(|it| (it, table[it as usize])).filter(is_free).collect();
+        let free: Vec<_> = segments.iter().map(|&it| (it, table[it as usize])).filter(is_free).collect();
         let held = Segment::Held(*pass).to_word();
         let take = |&(segment, word): &(u32, u64)| {
             let found = link.cas(plan.segment_word(segment), word, held, Flush::Yes).word();
@@ -165,15 +176,20 @@ async fn hold(leader: &Leader<'_>, lease: &Rc<Lease>, segments: Range<u32>) -> R
         }
         // Some of them may have been reserves, which a sweep makes whole again.
         board::ask_for_sweep(link);
-        if holding.segments.len() == segments.len() {
+        if holding.segments.len() == segments.len() || leader.host().now() >= until {
             return Ok(holding);
-        } else if leader.host().now() > until {
-            return Err(Setback::Changed(
-                "a server holds the end of a box's heap; check that a meta is running",
-            ));
         }
         leader.host().sleep(leader.config.round_every / 4).await;
     }
+}
+
+async fn clear_all(leader: &Leader<'_>, lease: &Rc<Lease>, segments: &BTreeSet<u32>) -> Result<(), Setback> {
+    let Lease { link, plan, .. } = &**lease;
+    let (_, runs) = sweep::runs(link, plan).await?;
+    // The box's table of arrays may be damaged.
+    let runs = runs.filter(|run| run.first.partition.0 < plan.geometry.partitions);
+    let clearings = stream::iter(runs).map(|run| clear(leader, lease, run, segments));
+    clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX).try_collect().await
 }
 
 /// Sees to it that no head of a run reaches into `segments`.
@@ -181,7 +197,7 @@ async fn clear(
     leader: &Leader<'_>,
     lease: &Rc<Lease>,
     run: Run,
-    segments: &Range<u32>,
+    segments: &BTreeSet<u32>,
 ) -> Result<(), Setback> {
     let is_in_the_way = |extent: Extent| {
         extent.bytes > 0
@@ -201,14 +217,14 @@ async fn clear(
             return Ok(());
         }
         let moves = stream::iter(buckets)
-            .map(|it| leader.retry(it).run(async |step| renew(step, lease.box_id).await));
+            .map(|it| leader.retry(it).run(async |step| renew(step, lease.box_id, &is_in_the_way).await));
         moves.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
     }
     Err(Setback::Changed("a record at the end of a box's heap cannot be moved yet"))
 }
 
-/// Gives a box's replica the same state, with its record and all its values in new places.
-async fn renew(step: &Step, box_id: BoxId) -> Result<(), Fault> {
+/// Gives a box's replica the same state, with its record in a new place, and each value that may be in the way.
+async fn renew(step: &Step, box_id: BoxId, is_in_the_way: &impl Fn(Extent) -> bool) -> Result<(), Fault> {
     let Some(replica) = step.partition().on(|it| it == box_id).iter().next() else { return Ok(()) };
     step.insist_on(replica.into());
     step.ask(replica.into());
@@ -217,11 +233,13 @@ async fn renew(step: &Step, box_id: BoxId) -> Result<(), Fault> {
     let head = step.slot(replica).head;
     let record = step.record(replica, true).await?;
     let state = &record.header.state;
-    step.fetch(replica, &state.entries, None).await?;
+    let moves = |entry: &&Entry| entry.is_in_pieces() || is_in_the_way(entry.extent());
+    let moving = Vec::from_iter(state.entries.iter().filter(moves).copied());
+    step.fetch(replica, &moving, None).await?;
     if step.slot(replica).head != head || step.summary(replica).is_none() {
         return Err(Fault::Raced);
     }
-    step.replace(replica, state, record.header.promised, Tier::Repair, &state.entries).await
+    step.replace(replica, state, record.header.promised, Tier::Repair, &moving).await
 }
 
 /// Rewrites each level word that is damaged, while the map still knows what it said.

@@ -1,5 +1,6 @@
 //! The leader's duties while boxes serve: moving replicas, following the workers, ticking, and an operator's requests.
 
+pub(crate) mod cuts;
 pub(crate) mod handover;
 pub(crate) mod relocate;
 pub(crate) mod requests;

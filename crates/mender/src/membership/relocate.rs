@@ -8,15 +8,16 @@ use fabric::{BootId, Flush};
 use futures::future::{join_all, try_join_all};
 use layout::{Array, BoxId, Map, Owner, Partition, PartitionId, Segment, Site};
 use meta::sweep::{array_table, segment_table};
-use protocol::{Census, Replica};
+use protocol::{BoxSet, Census, Replica};
 use replica::board;
 
 use crate::boxes::deeds;
 use crate::boxes::session::{Session, Standing};
 use crate::election::leader::{Leader, SCRUB_EVERY_ROUNDS};
-use crate::membership::handover;
+use crate::membership::{cuts, handover};
 use crate::plan::placement::{self, Move, Presence};
-use crate::plan::{refound, tasks};
+use crate::plan::weights::{self, Weights};
+use crate::plan::{berths, refound, tasks};
 use crate::setback::Setback;
 
 /// A partition that is moving has four replicas to write to, so only so many move at once.
@@ -33,6 +34,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
             return Ok(());
         }
         abandon_moves(leader).await?;
+        shed_guests(leader).await?;
         // The array tables are looked over even if the map has not changed, because they can be damaged too.
         let now = leader.host().now();
         let version = leader.node.map().version;
@@ -111,6 +113,64 @@ async fn abandon_moves(leader: &Leader<'_>) -> Result<(), Setback> {
     leader.publish(abandon).await
 }
 
+async fn weigh(leader: &Leader<'_>, map: &Map) -> Weights {
+    let read = async |(box_id, _)| {
+        Some((box_id, weights::replica_bytes(&leader.council.serving(box_id)?.link).await?))
+    };
+    let found = BTreeMap::from_iter(join_all(map.members().map(read)).await.into_iter().flatten());
+    Weights::of(map, |box_id| found.get(&box_id).copied())
+}
+
+/// Gives up the [guests](berths) whose room is needed for writes.
+async fn shed_guests(leader: &Leader<'_>) -> Result<(), Setback> {
+    let map = leader.council.map();
+    let has_guest = |it: &Partition| Replica::POSITIONS.into_iter().any(|at| it.distant_berth(at).is_some());
+    if !map.partitions.iter().any(has_guest) {
+        return Ok(());
+    }
+    let weights = weigh(leader, &map).await;
+    let to_shed = |map: &Map| {
+        let unchecked = leader.node.era().unchecked_boxes();
+        let mut guests = berths::to_shed(map, &|box_id| presence(leader, map, box_id), &weights);
+        // Two replicas serve only with their witnesses.
+        guests.retain(|&(id, guest)| {
+            map.partition(id).serves(leader.present(map.partition(id)).without(guest), unchecked)
+                || guest == Replica::Incoming
+        });
+        guests
+    };
+    if to_shed(&map).is_empty() {
+        return Ok(());
+    }
+    let shed = |map: &mut Map| {
+        let guests = to_shed(map);
+        guests.iter().for_each(|&(id, guest)| map.partition_mut(id).membership.give_up(guest));
+        tracing::warn!(
+            replicas = guests.len(),
+            "boxes need the room of replicas that were rebuilt for a missing one; replace it"
+        );
+        !guests.is_empty()
+    };
+    leader.publish(shed).await
+}
+
+/// In a pool that needs no move, the replicas that could have gone back stay where they are.
+async fn settle_guests(leader: &Leader<'_>) -> Result<(), Setback> {
+    let settlers = |map: &Map| {
+        let presence = |box_id| presence(leader, map, box_id);
+        if placement::is_at_rest(map, &presence) { berths::settlers(map, &presence) } else { Vec::new() }
+    };
+    if settlers(&leader.council.map()).is_empty() {
+        return Ok(());
+    }
+    let settle = |map: &mut Map| {
+        let settlers = settlers(map);
+        settlers.iter().for_each(|&(id, position)| map.partition_mut(id).set_berth(position, None));
+        !settlers.is_empty()
+    };
+    leader.publish(settle).await
+}
+
 /// The free bytes of a box that serves, and what it has for records in all.
 async fn space(leader: &Leader<'_>, map: &Map, box_id: BoxId) -> Option<(BoxId, (u64, u64))> {
     let session = leader.council.serving(box_id)?;
@@ -136,19 +196,28 @@ async fn begin_moves(leader: &Leader<'_>) -> Result<(), Setback> {
             && !leader.waiting.borrow().contains(&(*id, Replica::Incoming))
     };
     let under_way = map.each_partition().filter(is_busy).count() as u64;
-    if under_way > MOVES_AT_ONCE_MIN / 2 || placement::moves(&map, |it| presence(leader, &map, it)).is_empty()
-    {
+    if under_way > MOVES_AT_ONCE_MIN / 2 {
         return Ok(());
     }
-    let spaces: BTreeMap<_, _> = join_all(map.members().map(|(box_id, _)| space(leader, &map, box_id)))
-        .await
-        .into_iter()
-        .flatten()
-        .collect();
+    // Weights only forbid moves, unless a box is out and its guests are cramped.
+    let is_short = map.members().any(|(box_id, _)| !presence(leader, &map, box_id).is_here());
+    if !is_short && placement::moves(&map, |it| presence(leader, &map, it), &Weights::default()).is_empty() {
+        return settle_guests(leader).await;
+    }
+    let (weights, overheard) = futures::join!(weigh(leader, &map), cuts::overheard(leader, &map));
+    let standing = |box_id| match presence(leader, &map, box_id) {
+        Presence::Gone if overheard.contains(box_id) => Presence::CutOff,
+        presence => presence,
+    };
+    if placement::moves(&map, standing, &weights).is_empty() {
+        return settle_guests(leader).await;
+    }
+    let spaces = join_all(map.members().map(|(box_id, _)| space(leader, &map, box_id))).await;
+    let spaces = BTreeMap::from_iter(spaces.into_iter().flatten());
     let used_bytes: u64 = spaces.values().map(|&(free, capacity)| capacity.saturating_sub(free)).sum();
     let replicas: usize = spaces.keys().map(|&box_id| map.replicas_on(box_id).count()).sum();
     let replica_bytes = used_bytes / replicas.max(1) as u64;
-    let with_room = |box_id| match (presence(leader, &map, box_id), spaces.get(&box_id)) {
+    let with_room = |box_id| match (standing(box_id), spaces.get(&box_id)) {
         (Presence::Here, _) if leader.without_array.borrow().contains(&box_id) => Presence::Full,
         (Presence::Here, Some(&(free, capacity))) if free < replica_bytes + capacity / 8 => {
             Presence::NearlyFull
@@ -158,7 +227,7 @@ async fn begin_moves(leader: &Leader<'_>) -> Result<(), Setback> {
         }
         (presence, _) => presence,
     };
-    let mut moves = placement::moves(&map, with_room);
+    let mut moves = placement::moves(&map, with_room, &weights);
     moves.retain(|it| !must_stay(leader, it.partition) && has_level(&map, it.to, it.partition));
     moves.retain(|it| is_served(map.partition(it.partition)));
     let is_whole = |it: &Move| {
@@ -204,6 +273,12 @@ async fn place(
                     && has_level(next, to, id)
                     && next.partition(id).replicas().eq(map.partition(id).replicas())
                 {
+                    let presence = |box_id| presence(leader, next, box_id);
+                    if let Some(berth) =
+                        placement::absent_berth(next, next.partition(id), position, &presence)
+                    {
+                        next.partition_mut(id).set_berth(position, Some(berth));
+                    }
                     name(next.partition_mut(id), position, site);
                     begun += 1;
                 }
@@ -238,8 +313,11 @@ fn keep_those_that_fit(
         let held = map.replicas_on(it.to).count() as u128 + u128::from(*added);
         let is_its_share = map.partition(it.partition).site(it.position).is_none()
             && held * pool_size < 3 * u128::from(map.geometry.partitions) * size(it.to);
-        *added += u64::from(fits || is_its_share);
-        fits || is_its_share
+        // So does one that replaces another.
+        let is_its_own =
+            is_its_share || map.partition(it.partition).distant_berth(it.position) == Some(it.to);
+        *added += u64::from(fits || is_its_own);
+        fits || is_its_own
     });
 }
 
@@ -333,7 +411,8 @@ async fn revise_voters(leader: &Leader<'_>) -> Result<(), Setback> {
             // A bare majority is firm only with disks that have passed.
             serving: map
                 .members_that(|id, _| leader.council.serving(id).is_some_and(|it| it.has_passed(map, id))),
-            holding: map.partitions.iter().flat_map(Partition::active_boxes).collect(),
+            holding: BoxSet::from_iter(map.partitions.iter().flat_map(Partition::active_boxes))
+                | (berths::missed(map) & map.voters.all()),
             leaving: map
                 .members_that(|id, member| member.draining || presence(leader, map, id) == Presence::Gone),
         };

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::boxes::session::{Session, Standing};
 use crate::election::leader::Leader;
-use crate::plan::lists;
 use crate::plan::placement::{self, Obstacle};
+use crate::plan::{berths, lists};
 use crate::repair::salvage;
 use crate::setback::Setback;
 
@@ -55,14 +55,17 @@ pub enum Request {
     GiveUp {
         address: String,
     },
+    /// Adds a box and drains the `old` one, whose replicas it takes.
+    Replace {
+        old: String,
+        address: String,
+        rack: String,
+    },
 }
 
 impl Request {
     fn accepts_loss(&self) -> bool {
-        !matches!(
-            self,
-            Request::Add { .. } | Request::AddWitness { .. } | Request::Drain { .. } | Request::Pace { .. }
-        )
+        matches!(self, Request::Salvage { .. } | Request::WriteOff { .. } | Request::GiveUp { .. })
     }
 
     /// `asked` is the map under which the request was made.
@@ -82,6 +85,10 @@ impl Request {
                 map.members().all(|(_, it)| it.address != *address || it.draining)
                     && map.witness_boxes.values().all(|it| it.address != *address || it.draining)
             }
+            Request::Replace { old, address, rack } => {
+                Request::Add { address: address.clone(), rack: rack.clone() }.is_granted(asked, map)
+                    && Request::Drain { address: old.clone() }.is_granted(asked, map)
+            }
         }
     }
 
@@ -96,6 +103,22 @@ impl Request {
             }
             Request::Add { address, rack } => objection_to_adding(map, address, rack, WITH_REPLICAS),
             Request::AddWitness { address, rack } => objection_to_adding(map, address, rack, WITNESS_ONLY),
+            Request::Replace { old, address, rack } => objection_to_adding(map, address, rack, WITH_REPLICAS)
+                .or_else(|| {
+                    let mut with_it = map.clone();
+                    if map.find(address).is_none() {
+                        let like_old = map.member(map.find(old)?)?.clone();
+                        let new = Member {
+                            address: address.clone(),
+                            rack: rack.clone(),
+                            draining: false,
+                            ..like_old
+                        };
+                        let box_id = BoxId::all().find(|&id| map.addresses().all(|it| it.0 != id))?;
+                        seat(&mut with_it, box_id, new);
+                    }
+                    Request::Drain { address: old.clone() }.objection(&with_it)
+                }),
             Request::Drain { address } => {
                 // A box that is not in the map may have left just now, at an earlier request.
                 let leaving = map.find(address)?;
@@ -191,7 +214,17 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
     let is_open = |map: &Map| !request.is_granted(map, map) && request.objection(map).is_none();
     match &request {
         _ if !is_open(&leader.council.map()) => Ok(()),
-        Request::Add { address, rack } => add_box(leader, address, rack).await,
+        Request::Add { address, rack } => add_box(leader, address, rack, None).await,
+        Request::Replace { old, address, rack } if leader.council.map().find(address).is_none() => {
+            add_box(leader, address, rack, Some(old)).await
+        }
+        Request::Replace { old, address, .. } => {
+            let replace = |map: &mut Map| {
+                let (leaving, heir) = (map.find(old).filter(|_| is_open(map)), map.find(address));
+                leaving.map(|leaving| berths::bequeath(map, leaving, heir)).is_some()
+            };
+            leader.publish(replace).await
+        }
         Request::AddWitness { address, rack } => add_witness(leader, address, rack).await,
         &Request::Pace { bytes_per_s } => {
             leader
@@ -220,10 +253,7 @@ async fn grant(leader: &Leader<'_>, request: Request) -> Result<(), Setback> {
                     return !std::mem::replace(&mut leaving.draining, true);
                 }
                 let leaving = map.find(address).filter(|_| is_open(map));
-                leaving
-                    .and_then(|box_id| map.member_mut(box_id))
-                    .map(|member| member.draining = true)
-                    .is_some()
+                leaving.map(|leaving| berths::bequeath(map, leaving, None)).is_some()
             };
             leader.publish(drain).await
         }
@@ -247,7 +277,13 @@ async fn add_witness(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(
     leader.publish(add).await
 }
 
-async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), Setback> {
+fn seat(map: &mut Map, box_id: BoxId, member: Member) {
+    map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);
+    map.boxes[box_id.index()] = Some(member);
+}
+
+/// The map that names the new box also begins the drain of the `old` one. Otherwise the replicas of others could take its room.
+async fn add_box(leader: &Leader<'_>, address: &str, rack: &str, old: Option<&str>) -> Result<(), Setback> {
     let council = &leader.council;
     let session = open_newcomer(leader, address).await?;
     let map = council.map();
@@ -259,17 +295,16 @@ async fn add_box(leader: &Leader<'_>, address: &str, rack: &str) -> Result<(), S
     session.is_believed.set(true);
     let session = council.seat(box_id, session, |map| map.member(box_id).is_none()).await?;
     let add = async {
-        let place = |map: &mut Map, member| {
-            map.boxes.resize(map.boxes.len().max(box_id.index() + 1), None);
-            map.boxes[box_id.index()] = Some(member);
-        };
         let mut member = Member::new(address, rack, session.link.greeting(), map.version);
         let mut with_it = Map::clone(&map);
-        place(&mut with_it, member.clone());
+        seat(&mut with_it, box_id, member.clone());
         member.witnesses = Witnesses::anew(lists::choose(&with_it, box_id, |_| true, |_| false));
         council.write_nameplate(box_id, &session, &with_it).await?;
         let add = |map: &mut Map| {
-            place(map, member);
+            seat(map, box_id, member);
+            if let Some(leaving) = old.and_then(|old| map.find(old)) {
+                berths::bequeath(map, leaving, Some(box_id));
+            }
             session.standing.set(Standing::Serving);
             true
         };

@@ -16,6 +16,7 @@ use crate::boxes::session::{Session, Standing};
 use crate::election::council::links_of;
 use crate::election::leader::Leader;
 use crate::jobs::Jobs;
+use crate::membership::cuts;
 use crate::membership::relocate::presence;
 use crate::plan::lists;
 use crate::plan::placement::Presence;
@@ -67,6 +68,9 @@ fn keepers(leader: &Leader) -> BoxSet {
 /// Whatever fails is tried again at the next tick.
 async fn tick(leader: &Leader<'_>, box_id: BoxId, session: &Session, revisions: &Revisions) -> Option<()> {
     let (council, map) = (&leader.council, leader.council.map());
+    if map.member(box_id).is_some() {
+        council.tell_unreached(session, cuts::unreached(leader, &map));
+    }
     council.write_nameplate(box_id, session, &map).await.ok()?;
     let Some(member) = map.member(box_id) else {
         if session.standing.replace(Standing::Witnessing) != Standing::Witnessing {

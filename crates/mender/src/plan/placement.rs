@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use layout::{Array, BoxId, Map, Partition, PartitionId, Site};
 use protocol::{BoxSet, Replica};
 
+use crate::plan::weights::{CRAMPED_PERCENT, HOSTING_PERCENT, SHEDDING_PERCENT, Weights};
+
 /// Builds one replica of a partition anew.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -24,11 +26,17 @@ pub enum Presence {
     Away,
     /// Away for so long that it is not waited for.
     Gone,
+    /// The same, but others reach it. Servers beside it may lack another rack, so no rack gets a second replica for it.
+    CutOff,
 }
 
 impl Presence {
     pub fn is_here(self) -> bool {
         matches!(self, Presence::Here | Presence::NearlyFull | Presence::Full)
+    }
+
+    pub fn is_gone(self) -> bool {
+        matches!(self, Presence::Gone | Presence::CutOff)
     }
 }
 
@@ -42,6 +50,37 @@ pub fn racks(map: &Map) -> Vec<BoxSet> {
     racks.into_values().collect()
 }
 
+/// Whether one of the `racks` has two of a partition's replicas.
+pub fn shares_a_rack(partition: &Partition, racks: &[BoxSet]) -> bool {
+    racks.iter().any(|rack| partition.on(|box_id| rack.contains(box_id)).without(Replica::Incoming).len() > 1)
+}
+
+/// The [berth](super::berths) of a position, if that is out, and no operator has said that the pool goes on without it.
+pub fn absent_berth(
+    map: &Map,
+    partition: &Partition,
+    position: Replica,
+    presence: &impl Fn(BoxId) -> Presence,
+) -> Option<BoxId> {
+    let berth = partition.berth(position);
+    (!map.member(berth)?.draining && !presence(berth).is_here()).then_some(berth)
+}
+
+/// Whether a position could lie on `berth`, once the other two are at theirs.
+pub fn suits(map: &Map, partition: &Partition, position: Replica, berth: BoxId) -> bool {
+    let rack = |box_id| map.member(box_id).map(|member| &member.rack).filter(|rack| !rack.is_empty());
+    let is_apart = |other| other != berth && (rack(other).is_none() || rack(other) != rack(berth));
+    Replica::POSITIONS.into_iter().all(|other| other == position || is_apart(partition.berth(other)))
+}
+
+/// Moves are planned in these passes. Each but the first is made only in a pool at rest, for which those before found none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    Needed,
+    Returning,
+    EveningOut,
+}
+
 /// How many replicas each box has, and which boxes fail together.
 struct Loads<'a> {
     map: &'a Map,
@@ -49,18 +88,27 @@ struct Loads<'a> {
     replicas: Vec<u32>,
     /// Until then.
     arrays: Vec<u32>,
+    /// Those of `replicas` that belong elsewhere.
+    guests: Vec<u32>,
     by_rack: bool,
 }
 
 impl<'a> Loads<'a> {
     fn of(map: &'a Map) -> Loads<'a> {
         let zeros = vec![0; map.boxes.len()];
-        let mut loads = Loads { map, replicas: zeros.clone(), arrays: zeros, by_rack: racks(map).len() >= 3 };
+        let mut loads = Loads {
+            map,
+            replicas: zeros.clone(),
+            guests: zeros.clone(),
+            arrays: zeros,
+            by_rack: racks(map).len() >= 3,
+        };
         for partition in &map.partitions {
             let leaving = partition.membership.moving().map(|moving| moving.position);
             for (replica, site) in partition.replicas() {
                 loads.replicas[site.box_id.index()] += u32::from(leaving != Some(replica));
                 loads.arrays[site.box_id.index()] += 1;
+                loads.guests[site.box_id.index()] += u32::from(partition.distant_berth(replica).is_some());
             }
         }
         loads
@@ -68,8 +116,19 @@ impl<'a> Loads<'a> {
 
     /// The share of a box that `extra` more replicas than it has would fill.
     fn fill(&self, box_id: BoxId, extra: u32) -> f64 {
-        let region_bytes = self.map.member(box_id).map_or(1, |member| member.region_bytes);
-        f64::from(self.replicas[box_id.index()] + extra) / region_bytes as f64
+        self.fill_with(box_id, self.replicas[box_id.index()] + extra)
+    }
+
+    /// The same without its guests.
+    fn own_fill(&self, box_id: BoxId, extra: u32) -> f64 {
+        self.fill_with(
+            box_id,
+            self.replicas[box_id.index()].saturating_sub(self.guests[box_id.index()]) + extra,
+        )
+    }
+
+    fn fill_with(&self, box_id: BoxId, replicas: u32) -> f64 {
+        f64::from(replicas) / self.map.member(box_id).map_or(1, |member| member.region_bytes) as f64
     }
 
     /// A box without a rack is a failure domain by itself.
@@ -103,21 +162,45 @@ impl<'a> Loads<'a> {
         &self,
         (id, position): (PartitionId, Replica),
         presence: &impl Fn(BoxId) -> Presence,
-        evening_out: bool,
+        weights: &Weights,
+        pass: Pass,
     ) -> Option<BoxId> {
-        let partition = self.map.partition(id);
+        let (map, partition) = (self.map, self.map.partition(id));
         if !partition.membership.can_spare(position, partition.on(|box_id| presence(box_id).is_here())) {
             return None;
         }
         let from = partition.site(position).map(|site| site.box_id);
         let others: Vec<_> =
             partition.replicas().filter(|it| it.0 != position).map(|(_, site)| site.box_id).collect();
-        let best = |wanted: Presence, draining: bool| {
-            let has_array = |to: BoxId| self.arrays[to.index()] < self.map.geometry.arrays;
-            let eligible =
-                |to| Some(to) != from && presence(to) == wanted && self.is_draining(to) == draining;
-            self.best(&others, id, |to| eligible(to) && has_array(to))
+        let can_take = |to: BoxId, wanted: Presence, draining: bool| {
+            presence(to) == wanted
+                && self.is_draining(to) == draining
+                && self.arrays[to.index()] < map.geometry.arrays
+                && partition.on(|it| it == to).is_empty()
         };
+        let best = |wanted, draining| self.best(&others, id, |to| can_take(to, wanted, draining));
+        let can_host = |to: BoxId| {
+            can_take(to, Presence::Here, false)
+                && !weights.exceeds(to, self.replicas[to.index()] + 1, HOSTING_PERCENT)
+        };
+        let berth = |wanted| {
+            let is_fit = |&berth: &BoxId| {
+                map.member(berth).is_some()
+                    && can_take(berth, wanted, false)
+                    && (!self.by_rack || suits(map, partition, position, berth))
+            };
+            partition.distant_berth(position).filter(is_fit)
+        };
+        let absent_berth = absent_berth(map, partition, position, presence);
+        let shares_rack = from.is_some_and(|from| others.iter().any(|&it| self.fail_together(from, it)));
+        // A third copy in the rack of another is better than none. It waits for a box that is apart, and may soon be back.
+        let best_host = || {
+            let may_share = shares_rack || absent_berth.is_some_and(|it| presence(it) == Presence::Gone);
+            let is_too_soon = || self.best(&others, id, |it| presence(it) == Presence::Away).is_some();
+            let sharing = || (may_share && !is_too_soon()).then(|| self.best(&[], id, can_host))?;
+            self.best(&others, id, can_host).or_else(sharing)
+        };
+        let at_berth = || berth(Presence::Here).or_else(|| berth(Presence::NearlyFull));
         let Some(from) = from else {
             // Three replicas come first: a drain can wait.
             let choices = [
@@ -126,18 +209,45 @@ impl<'a> Loads<'a> {
                 (Presence::Here, true),
                 (Presence::NearlyFull, true),
             ];
-            return choices.into_iter().find_map(|(wanted, draining)| best(wanted, draining));
+            return match absent_berth {
+                Some(_) => best_host(),
+                None => at_berth().or_else(|| choices.into_iter().find_map(|it| best(it.0, it.1))),
+            };
         };
         let cannot_catch_up =
             presence(from) == Presence::Full && !partition.membership.active().contains(position);
-        if self.is_draining(from) || presence(from) == Presence::Gone || cannot_catch_up {
-            return best(Presence::Here, false);
+        if self.is_draining(from) || presence(from).is_gone() || cannot_catch_up {
+            return match absent_berth {
+                Some(_) => best_host(),
+                None => at_berth().or_else(|| best(Presence::Here, false)).or_else(best_host),
+            };
         }
-        // It was placed while the pool had fewer than three racks.
-        if others.iter().any(|&other| self.fail_together(from, other)) {
-            return best(Presence::Here, false);
+        if absent_berth.is_some_and(|berth| berth != from)
+            && weights.exceeds(from, self.replicas[from.index()], CRAMPED_PERCENT)
+        {
+            return best_host();
         }
-        evening_out.then(|| best(Presence::Here, false))?.filter(|&to| self.fill(to, 1) < self.fill(from, 0))
+        // It is a guest, or was placed while the pool had fewer than three racks.
+        if shares_rack {
+            return berth(Presence::Here).or_else(|| self.best(&others, id, can_host));
+        }
+        // The guests of its berth will make way, as long as none has to be given up for it.
+        let displaces_guests = |to: BoxId| {
+            self.own_fill(to, 1) <= self.own_fill(from, 0)
+                && !weights.exceeds(to, self.replicas[to.index()] + 1, SHEDDING_PERCENT)
+        };
+        let to = match pass {
+            Pass::Needed => None,
+            Pass::Returning => berth(Presence::Here),
+            Pass::EveningOut if absent_berth.is_some() => self.best(&others, id, can_host),
+            // No replica leaves its berth for the sake of a guest.
+            Pass::EveningOut => {
+                best(Presence::Here, false).filter(|&to| self.own_fill(to, 1) < self.own_fill(from, 0))
+            }
+        };
+        to.filter(|&to| {
+            self.fill(to, 1) < self.fill(from, 0) || (pass == Pass::Returning && displaces_guests(to))
+        })
     }
 }
 
@@ -191,35 +301,51 @@ fn strays_first(map: &Map) -> Vec<(PartitionId, &Partition)> {
     settled
 }
 
+/// Whether every partition has three replicas that serve, and none is moving.
+pub fn is_at_rest(map: &Map, presence: &impl Fn(BoxId) -> Presence) -> bool {
+    map.partitions.iter().all(|partition| {
+        let serving = partition.membership.active() & partition.on(|box_id| presence(box_id).is_here());
+        serving.len() == 3 && partition.membership.moving().is_none()
+    })
+}
+
 /// At most one move for each partition that is not moving, and whose other two replicas serve. First come those
-/// that replace a replica that is lost, gone, draining or in the rack of another.
-/// Only in a pool at rest come those that even out the boxes.
-pub fn moves(map: &Map, presence: impl Fn(BoxId) -> Presence) -> Vec<Move> {
+/// that replace a replica that is lost, gone, draining, cramped or in the rack of another.
+/// Only in a pool at rest do other guests go back, and then come those that even out the boxes.
+pub fn moves(map: &Map, presence: impl Fn(BoxId) -> Presence, weights: &Weights) -> Vec<Move> {
     let mut loads = Loads::of(map);
     let mut moves = Vec::new();
-    let candidates = strays_first(map);
-    for evening_out in [false, true] {
+    let mut candidates = strays_first(map);
+    // A box takes what belongs on it before it takes guests.
+    let has_berth_here =
+        |it: &Partition, at| it.distant_berth(at).is_some_and(|berth| presence(berth).is_here());
+    candidates.sort_by_key(|(_, it)| !Replica::POSITIONS.into_iter().any(|at| has_berth_here(it, at)));
+    for pass in [Pass::Needed, Pass::Returning, Pass::EveningOut] {
         for &(id, partition) in &candidates {
             let from = |position| partition.site(position).map(|site| site.box_id);
             let mut positions = Replica::POSITIONS;
-            positions
-                .sort_by_key(|&position| Reverse(from(position).map(|from| loads.fill(from, 0).to_bits())));
+            positions.sort_by_key(|&position| {
+                let fill = from(position).map(|from| loads.fill(from, 0).to_bits());
+                (partition.distant_berth(position).is_none(), Reverse(fill))
+            });
             let choose = |position| {
-                let to = loads.destination((id, position), &presence, evening_out)?;
+                let to = loads.destination((id, position), &presence, weights, pass)?;
                 Some(Move { partition: id, position, to })
             };
             if let Some(chosen) = positions.into_iter().find_map(choose) {
                 from(chosen.position).into_iter().for_each(|from| loads.replicas[from.index()] -= 1);
+                if let (Some(from), Some(_)) =
+                    (from(chosen.position), partition.distant_berth(chosen.position))
+                {
+                    loads.guests[from.index()] -= 1;
+                    loads.guests[chosen.to.index()] += 1;
+                }
                 loads.replicas[chosen.to.index()] += 1;
                 loads.arrays[chosen.to.index()] += 1;
                 moves.push(chosen);
             }
         }
-        let is_at_rest = |partition: &Partition| {
-            let serving = partition.membership.active() & partition.on(|box_id| presence(box_id).is_here());
-            serving.len() == 3 && partition.membership.moving().is_none()
-        };
-        if !moves.is_empty() || !map.partitions.iter().all(is_at_rest) {
+        if !moves.is_empty() || !is_at_rest(map, &presence) {
             break;
         }
     }
@@ -261,7 +387,7 @@ pub fn try_drain(map: &Map, leaving: BoxId) -> Result<(), Obstacle> {
         {
             return Ok(());
         }
-        let moves = moves(&map, |_| Presence::Here);
+        let moves = moves(&map, |_| Presence::Here, &Weights::default());
         if moves.is_empty() {
             return Err(Obstacle::TooFewArrays);
         }
@@ -316,7 +442,7 @@ pub mod tests {
         }
     }
 
-    fn new_map(boxes: &[(usize, u64)]) -> Map {
+    pub fn new_map(boxes: &[(usize, u64)]) -> Map {
         let mut map = bare_map(boxes);
         map.partitions = initial(&map).expect("there are three racks");
         map
@@ -341,7 +467,9 @@ pub mod tests {
         for rack in racks.chars() {
             let first = map.boxes[0].clone();
             map.boxes.push(first.map(|it| Member { rack: rack.into(), ..it }));
-            while let Some(&Move { partition, position, to }) = moves(&map, |_| Presence::Here).first() {
+            while let Some(&Move { partition, position, to }) =
+                moves(&map, |_| Presence::Here, &Weights::default()).first()
+            {
                 let partition = map.partition_mut(partition);
                 let moved = Site { box_id: to, ..Site::default() };
                 let site = |it| if it == position { moved } else { partition.site(it).unwrap() };

@@ -1,4 +1,4 @@
-//! `add-box`, `drain-box` and `replace-box`.
+//! `add-box`, `drain-box`, `replace-box` and `replace-rack`.
 //!
 //! The mender does the work, so a command may be interrupted, and run again to watch the rest.
 
@@ -63,12 +63,29 @@ pub struct ReplaceArgs {
     new: BoxEntry,
 }
 
+#[derive(clap::Args)]
+pub struct ReplaceRackArgs {
+    #[command(flatten)]
+    common: Common,
+    /// The rack, as `status` names it
+    rack: String,
+    /// Boxes that were started with this pool's file, one for each old one. Without @RACK they are in that rack
+    #[arg(value_name = "NEW_HOST:PORT[@RACK]", value_parser = parse_box, required = true)]
+    new: Vec<BoxEntry>,
+    /// The old boxes are down, and their disks are gone for good. A damaged bucket that needed one is then lost
+    // Off for the same reason as that of `drain-box`.
+    #[arg(long)]
+    lost: bool,
+}
+
 pub fn add(args: AddArgs) -> Result<()> {
-    change(&args.common, Change { new: Some(args.new), is_witness: args.witness, ..Change::default() })
+    change(&args.common, |_| {
+        Ok(Change { new: vec![args.new], is_witness: args.witness, ..Change::default() })
+    })
 }
 
 pub fn drain(args: DrainArgs) -> Result<()> {
-    change(&args.common, Change { old: Some(args.old), is_lost: args.lost, ..Change::default() })
+    change(&args.common, |_| Ok(Change { old: vec![args.old], is_lost: args.lost, ..Change::default() }))
 }
 
 pub fn replace(args: ReplaceArgs) -> Result<()> {
@@ -77,20 +94,67 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
         "a box that keeps its address needs no command: start it on its new disk, and the mender refills it"
     );
     let DrainArgs { common, old, lost } = args.drain;
-    change(&common, Change { new: Some(args.new), old: Some(old), is_lost: lost, is_witness: false })
+    change(&common, |_| Ok(Change { new: vec![args.new], old: vec![old], is_lost: lost, is_witness: false }))
 }
 
+pub fn replace_rack(ReplaceRackArgs { common, rack, mut new, lost }: ReplaceRackArgs) -> Result<()> {
+    ensure!(!rack.is_empty(), "name a rack, as `ppool status` does");
+    for (index, BoxEntry { address, .. }) in new.iter().enumerate() {
+        ensure!(new[..index].iter().all(|it| it.address != *address), "{address} is named twice");
+    }
+    new.iter_mut().filter(|entry| entry.rack.is_empty()).for_each(|entry| entry.rack.clone_from(&rack));
+    change(&common, |status| {
+        let is_old = |it: &&BoxStatus| it.rack == rack && new.iter().all(|entry| entry.address != it.address);
+        let mut old = Vec::from_iter(status.boxes.iter().filter(is_old));
+        // An earlier run of this command may have paired some of them.
+        old.sort_by_key(|it| it.draining);
+        let old = Vec::from_iter(old.into_iter().map(|it| it.address.clone()));
+        new.sort_by_key(|entry| find(status, &entry.address).is_some());
+        ensure!(
+            !old.is_empty() || find(status, &new[0].address).is_some(),
+            "no box with replicas is in the rack {rack}; `ppool status` lists the racks"
+        );
+        ensure!(
+            new.len() >= old.len(),
+            "the rack {rack} has {} boxes to replace, and only {} new ones are named; name one for each, or use \
+             `replace-box` and `drain-box`",
+            old.len(),
+            new.len()
+        );
+        Ok(Change { new, old, is_lost: lost, is_witness: false })
+    })
+}
+
+/// Each of `new` replaces the one of `old` at the same place, if there is one.
 #[derive(Default)]
 struct Change {
-    new: Option<BoxEntry>,
-    /// Otherwise `new` takes the role of `old`, or holds replicas.
+    new: Vec<BoxEntry>,
+    /// Otherwise a new box takes the role of the old, or holds replicas.
     is_witness: bool,
-    old: Option<String>,
+    old: Vec<String>,
     is_lost: bool,
 }
 
-/// Adds the new box before the old one leaves.
-fn change(common: &Common, Change { new, mut is_witness, old, is_lost }: Change) -> Result<()> {
+impl Change {
+    /// A new box is added before an old one leaves.
+    fn requests(&self) -> Vec<Request> {
+        let mut leaving = self.old.iter().cloned();
+        let add = |BoxEntry { address, rack }| match self.is_witness {
+            true => Request::AddWitness { address, rack },
+            false => match leaving.next() {
+                Some(old) => Request::Replace { old, address, rack },
+                None => Request::Add { address, rack },
+            },
+        };
+        let mut requests = Vec::from_iter(self.new.iter().cloned().map(add));
+        requests.extend(leaving.map(|address| Request::Drain { address }));
+        let lost = self.old.iter().filter(|_| self.is_lost);
+        requests.extend(lost.map(|old| Request::WriteOff { address: old.clone() }));
+        requests
+    }
+}
+
+fn change(common: &Common, plan: impl FnOnce(&Status) -> Result<Change>) -> Result<()> {
     let file = &common.pool;
     let listed = file.load()?;
     file.operate(async |host, addresses| {
@@ -100,47 +164,49 @@ fn change(common: &Common, Change { new, mut is_witness, old, is_lost }: Change)
         {
             bail!("{deadlock}");
         }
-        if let Some(old) = &old {
-            check_old(&host, &before, &listed, old, is_lost).await?;
+        let mut change = plan(&before)?;
+        for old in &change.old {
+            check_old(&host, &before, &listed, old, change.is_lost).await?;
             // If it has left at an earlier run of this command, the new one has its role.
-            let mut both = [old].into_iter().chain(new.as_ref().map(|new| &new.address));
-            is_witness = match both.find(|it| members(&before).contains(&it.as_str())) {
+            let mut both = [old].into_iter().chain(change.new.first().map(|new| &new.address));
+            change.is_witness = match both.find(|it| members(&before).contains(&it.as_str())) {
                 Some(address) => find_witness(&before, address).is_some(),
                 None => listed.witnesses.iter().any(|entry| entry.address == *old),
             };
         }
-        if let Some(BoxEntry { address, rack }) = new.clone() {
-            if !members(&before).contains(&address.as_str()) {
-                refuse_other_name(&host, &before, &address).await?;
-            }
-            let request = match is_witness {
-                true => Request::AddWitness { address, rack },
-                false => Request::Add { address, rack },
-            };
-            admin::request(host.clone(), addresses, request).await?;
-            list_boxes(file, &admin::status(host.clone(), addresses).await?)?;
+        let joining = Vec::from_iter(change.new.iter().map(|new| new.address.clone()));
+        for address in joining.iter().filter(|it| !members(&before).contains(&it.as_str())) {
+            refuse_other_name(&host, &before, address).await?;
         }
-        if let Some(old) = &old {
-            admin::request(host.clone(), addresses, Request::Drain { address: old.clone() }).await?;
-            if is_lost {
-                admin::request(host.clone(), addresses, Request::WriteOff { address: old.clone() }).await?;
+        // The pool file may name no box but those that leave.
+        let mut in_map = Vec::from_iter(before.boxes.iter().map(|entry| entry.address.clone()));
+        let mut asked = Ok(());
+        for request in change.requests() {
+            asked = admin::request(host.clone(), &in_map, request).await;
+            if asked.is_err() {
+                break;
             }
         }
-        let joining = new.as_ref().map(|new| new.address.as_str());
-        let goal = Goal { joining, leaving: old.as_deref(), is_witness };
-        // The pool file may name no box but the one that leaves.
-        let in_map = before.boxes.iter().map(|entry| entry.address.as_str());
-        let in_map = Vec::from_iter(in_map.chain(joining.filter(|_| !is_witness)).map(String::from));
+        in_map.extend(joining.iter().filter(|_| !change.is_witness).cloned());
+        // Some may have joined, though another was refused.
+        if !joining.is_empty() && (asked.is_ok() || change.requests().len() > 1) {
+            list_boxes(file, &admin::status(host.clone(), &in_map).await?)?;
+        }
+        asked?;
+        let goal = Goal { joining: &joining, leaving: &change.old, is_witness: change.is_witness };
         let after = follow_moves(&host, &in_map, goal, common.wait).await?;
         list_boxes(file, &after)?;
-        if let Some(new) = joining {
+        for new in &joining {
             match find_witness(&after, new) {
                 Some(witness) => say!("{new} is a witness of {} boxes", witness.witness_of)?,
                 None => say!("{new} has its share of the replicas")?,
             }
         }
-        if let Some(old) = old {
+        for old in &change.old {
             say!("{old} has left the pool and can be switched off")?;
+        }
+        if !after.is_whole {
+            say!("some keys still lack a copy, for other boxes are out; see `ppool status`")?;
         }
         say!("updated {}; copy it to the other machines when convenient", file.path.display())?;
         Ok(())
@@ -207,37 +273,44 @@ fn list_boxes(file: &PoolPath, status: &Status) -> Result<()> {
 
 #[derive(Clone, Copy)]
 struct Goal<'a> {
-    joining: Option<&'a str>,
-    leaving: Option<&'a str>,
+    joining: &'a [String],
+    leaving: &'a [String],
     /// No replica moves then: only the boxes' lists of witnesses change.
     is_witness: bool,
 }
 
 impl Goal<'_> {
     fn is_reached(self, status: &Status) -> bool {
-        if self.leaving.is_some_and(|old| members(status).contains(&old)) {
+        if self.leaving.iter().any(|old| members(status).contains(&old.as_str())) {
             return false;
         }
         if self.is_witness {
             return status.lists_to_change == 0
-                && self.joining.is_none_or(|new| {
+                && self.joining.iter().all(|new| {
                     find_witness(status, new).is_some_and(|it| it.state == BoxState::Up && !it.draining)
                 });
         }
+        let serves =
+            |new: &String| find(status, new).is_some_and(|it| it.state == BoxState::Up && !it.draining);
+        // Other boxes that are out may leave work for good, and that is for their own replacement.
+        let is_short = status.boxes.iter().any(|entry| entry.state != BoxState::Up);
+        if is_short && !self.leaving.is_empty() && !self.joining.is_empty() {
+            let is_filled =
+                |new: &String| find(status, new).is_some_and(|it| it.replicas_active == it.replicas);
+            return self.joining.iter().all(|new| serves(new) && is_filled(new));
+        }
         // The mender plans no move to a box that is out, or for a partition that lacks one. So `moves_left` can be
         // zero although the new box has nothing yet.
-        let has_share = |new| {
-            status.is_whole
-                && find(status, new).is_some_and(|entry| entry.state == BoxState::Up && !entry.draining)
-        };
-        status.moves_left == 0 && self.joining.is_none_or(has_share)
+        status.moves_left == 0 && self.joining.iter().all(|new| status.is_whole && serves(new))
     }
 
     /// The likely reason why nothing moves.
     fn obstacle(self, status: &Status) -> String {
-        let is_emptied = |old| find(status, old).is_none_or(|entry| entry.replicas == 0);
+        let staying = self.leaving.iter().filter(|old| members(status).contains(&old.as_str()));
+        let held = staying.clone().filter_map(|old| find(status, old)).find(|entry| entry.replicas > 0);
         let is_awaited = |it: &&WitnessStatus| it.state != BoxState::Up && !it.draining;
-        if self.leaving.is_some_and(|old| members(status).contains(&old) && is_emptied(old))
+        if staying.count() > 0
+            && held.is_none()
             && let Some(WitnessStatus { address, state, .. }) = status.witness_boxes.iter().find(is_awaited)
         {
             return format!(
@@ -254,18 +327,14 @@ impl Goal<'_> {
         let reported =
             status.jobs.iter().filter(|job| job.replicas_at_damage > 0).find_map(|job| job.obstacle.as_ref());
         if let Some(obstacle) = reported {
-            let is_down = self
-                .leaving
-                .and_then(|old| find(status, old))
-                .is_some_and(|it| it.state == BoxState::Unreachable);
+            let is_down = held.is_some_and(|it| it.state == BoxState::Unreachable);
             let advice =
                 if is_down { ". If the old box's disk is gone for good, say so with --lost" } else { "" };
             return format!("{obstacle}{advice}");
         }
         if status.boxes.iter().any(|entry| entry.state != BoxState::Up) {
-            return "moves wait for boxes that do not serve; bring those back, or replace them".into();
+            return "moves wait for boxes that do not serve, or for room; bring those back, replace them, or add a box".into();
         }
-        let held = self.leaving.and_then(|old| find(status, old));
         let held =
             held.map(|entry| format!("{} still holds {} replicas, and ", entry.address, entry.replicas));
         let staying = status.boxes.iter().filter(|entry| !entry.draining);

@@ -1,4 +1,4 @@
-//! `init`, `add-box`, `drain-box`, `replace-box` and `change-secret`: who belongs to the pool.
+//! `init`, `add-box`, `drain-box`, `replace-box`, `replace-rack` and `change-secret`: who belongs to the pool.
 //!
 //! The map on the boxes is the truth. The pool file only tells a new process where to find it.
 
@@ -10,7 +10,7 @@ mod recover;
 mod restore;
 mod secret;
 
-pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, add, drain, replace};
+pub use self::change::{AddArgs, DrainArgs, ReplaceArgs, ReplaceRackArgs, add, drain, replace, replace_rack};
 pub use self::disks::{TrustArgs, trust_disk};
 pub use self::init::{
     BOXES_MAX, BOXES_MIN, CERTIFICATES, InitArgs, WITNESS_ADVICE, init, wait_for_boxes, write_pool_file,

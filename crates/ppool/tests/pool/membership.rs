@@ -63,6 +63,28 @@ fn a_dead_box_of_three_is_replaced() {
 }
 
 #[test]
+fn a_dead_rack_is_replaced_by_one_command_which_can_be_run_again() {
+    let mut pool = Pool::start(&["--boxes", "6", "--racks", "3", "--keys", "4096"]);
+    pool.redis().write(0..1000, 0, 500);
+    let rack = pool.status()["boxes"][0]["rack"].as_str().unwrap().to_owned();
+    let (old, new) = (["box0", "box3"].map(|name| pool.node(name).addr), [free_address(), free_address()]);
+    ["box0", "box3"].into_iter().for_each(|name| pool.kill(name));
+    new.iter().for_each(|address| pool.spawn_box(address, address));
+    refuses(&mut pool.command(&["replace-rack", "nowhere", &new[0], &new[1]]), "no box with replicas is in");
+    refuses(&mut pool.command(&["replace-rack", &rack, &new[0]]), "name one for each");
+    refuses(&mut pool.command(&["replace-rack", &rack, &new[0], &new[0]]), "named twice");
+
+    for _ in 0..2 {
+        pool.run(&["replace-rack", &rack, &new[0], &new[1]]);
+    }
+    pool.wait_until_healthy();
+    assert_even(&pool, 6);
+    assert_eq!(pool.status()["partitions_sharing_a_rack"], 0);
+    assert!(new.iter().all(|it| is_listed(&pool, it)) && !old.iter().any(|it| is_listed(&pool, it)));
+    pool.redis().verify(0..1000, 0, 500);
+}
+
+#[test]
 fn only_a_box_that_is_down_can_be_written_off() {
     let mut pool = Pool::start(&[]);
     pool.redis().write(0..100, 0, 500);

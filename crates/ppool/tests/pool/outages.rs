@@ -80,8 +80,23 @@ fn losing_a_rack_costs_no_key_its_majority() {
 }
 
 #[test]
-fn without_meta_writes_live_off_the_free_list_and_resume_when_it_returns() {
+fn without_meta_the_mender_collects_the_garbage() {
     let mut pool = Pool::start(&["--box-size", "32M"]);
+    pool.kill("meta0");
+    pool.kill("gateway0");
+    pool.revive("gateway0");
+    let mut redis = pool.redis();
+    redis.write(100..200, 0, 4000);
+    // Three times what the boxes hold. A busy machine may make a sweep late, so the simulator is left to count refusals.
+    (0..500).for_each(|round| redis.write_through(&["OOM", "UNAVAILABLE"], 0..50, round, 4000));
+    redis.verify(0..50, 499, 4000);
+    redis.verify(100..200, 0, 4000);
+}
+
+#[test]
+fn without_meta_and_mender_writes_live_off_the_free_list_and_resume_when_meta_returns() {
+    let mut pool = Pool::start(&["--box-size", "32M"]);
+    pool.kill("mender0");
     pool.kill("meta0");
     pool.kill("gateway0");
     pool.revive("gateway0");

@@ -94,6 +94,8 @@ pub struct Heap {
     pub is_crowded: bool,
     /// Meta's beat as it was last read, and when it was first seen.
     pub beat: Option<(u16, Time)>,
+    /// When the last refill asked for it.
+    pub looked_at: Time,
     /// Before then, only a refill reads it again.
     pub beat_due_at: Time,
 }

@@ -35,8 +35,8 @@ pub struct Lease {
     pub(crate) scratch: Scratch,
     pub(crate) context: Rc<Context>,
     pub(crate) heap: RefCell<Heap>,
-    /// It holds segments that are not in its heap, for a larger index.
-    pub holds_for_index: Cell<bool>,
+    /// How many of the mender's jobs hold segments under it that are not in its heap, as for a larger index.
+    pub holdings: Cell<u32>,
     /// The box has been seen with the copies of its commit notes: see [`Scratch::notes_refilled`].
     pub has_refilled_notes: Cell<bool>,
     pub(crate) refilled: Signal,
@@ -91,7 +91,7 @@ impl Lease {
             plan,
             context,
             heap: RefCell::default(),
-            holds_for_index: Cell::new(false),
+            holdings: Cell::new(0),
             has_refilled_notes: Cell::new(false),
             refilled: Signal::default(),
             used_bytes: Cell::default(),

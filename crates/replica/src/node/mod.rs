@@ -4,6 +4,7 @@ pub(crate) mod heap;
 pub(crate) mod lease;
 pub mod notch;
 pub(crate) mod outlook;
+pub(crate) mod rack;
 pub(crate) mod secured_cache;
 pub(crate) mod slowness;
 pub(crate) mod standing;

@@ -1,5 +1,7 @@
 //! What a node knows of the room that is to come on a box. `drought` acts on it.
 
+use std::time::Duration;
+
 use fabric::Time;
 use fabric::wire::lease_address;
 use layout::{META_SLOT, Plan, Tier};
@@ -11,24 +13,24 @@ pub struct Outlook {
     pub beat: u16,
     /// The room in all that the last sweep did not find live.
     pub unused_bytes: u64,
-    /// It comes from one who stands in for meta, and who will not sweep for the sake of a put.
-    pub is_stand_in: bool,
+    /// It comes from a server that stands in for meta, and who will not sweep for the sake of a put.
+    pub is_for_reads: bool,
 }
 
 impl Outlook {
     pub const ADDRESS: u64 = lease_address(META_SLOT) + 8;
 
     pub fn to_word(self) -> u64 {
-        u64::from(self.is_stand_in) << 63 | self.unused_bytes << 16 | u64::from(self.beat)
+        u64::from(self.is_for_reads) << 63 | self.unused_bytes << 16 | u64::from(self.beat)
     }
 
     pub fn from_word(word: u64) -> Outlook {
-        Outlook { beat: word as u16, unused_bytes: word << 1 >> 17, is_stand_in: word >> 63 == 1 }
+        Outlook { beat: word as u16, unused_bytes: word << 1 >> 17, is_for_reads: word >> 63 == 1 }
     }
 
     /// Whether its author sweeps again when `tier` runs out.
     pub fn serves(self, tier: Tier) -> bool {
-        !self.is_stand_in || tier > Tier::Put
+        !self.is_for_reads || tier > Tier::Put
     }
 
     /// The room that sweeps are sure to bring to `tier`. The reserves beyond it get a margin, because they are made of
@@ -49,8 +51,17 @@ pub struct Drought {
     pub since: Time,
     pub searched_at: Time,
     pub outlook: Outlook,
+    /// When the outlook was asked for. It shows no silence beyond that, however late the node has got to see it.
+    pub looked_at: Time,
     /// When meta's beat was last seen to change, or else `since`.
     pub beat_at: Time,
     /// When it last did so with enough room in view, or else `since`.
     pub hoped_at: Time,
+}
+
+impl Drought {
+    /// For how long meta's beat is known to have stood still.
+    pub fn silence(&self) -> Duration {
+        self.looked_at.saturating_sub(self.beat_at)
+    }
 }

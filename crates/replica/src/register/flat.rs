@@ -22,6 +22,7 @@ pub use self::sequel::Sequel;
 pub use self::write::{FlatWrite, Raced};
 use super::{Asker, Committed, known_committed};
 use crate::node::lease::Lease;
+use crate::node::rack::FAR_BYTES_MAX;
 use crate::node::slowness::Delay;
 use crate::node::{Era, Node};
 use crate::step::cut;
@@ -302,6 +303,19 @@ impl<'a> Flat<'a> {
             Head::Record { extent, .. } => self.lease(replica).plan.segment_of(extent).map(|_| extent),
             Head::Folded(_) => None,
         }
+    }
+
+    /// A replica in the node's own rack that shows the same as `holder`, if a value is worth reading there. It may have a twin.
+    #[inline]
+    pub fn nearer(&self, holder: Replica) -> Option<Replica> {
+        let rack = self.node.context.rack.get()?;
+        let summary = |replica: Replica| self.slots?[replica as usize].summary(self.geometry(), self.bucket);
+        let held = summary(holder)?;
+        let head = self.slots?[holder as usize].sound_head(self.geometry(), self.bucket)?;
+        matches!(head, Head::Record { extent, external, .. } if external || extent.bytes as usize > FAR_BYTES_MAX).then_some(())?;
+        let partition = self.era.map.partition(self.bucket.partition);
+        self.era
+            .nearer(rack, partition, holder, |it| self.replicas().contains(it) && summary(it) == Some(held))
     }
 
     /// The header in the first `bytes` of that record. One that the slot disowns counts as damaged.

@@ -63,7 +63,7 @@ impl Lease {
         if self.heap.borrow().dispute == dispute {
             return Ok(());
         }
-        if self.holds_for_index.get() {
+        if self.holdings.get() > 0 {
             // Its mender cannot do without any of those segments, and must begin again.
             self.close();
             return Err(Broken::Closed);

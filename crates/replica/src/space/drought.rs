@@ -51,9 +51,8 @@ impl Lease {
     /// The tier for a swap that writes only a header. Intents or copies can fill the reserve for deletes, and then only
     /// more deletes bring it back. So those have the last reserve too, as long as a meta is there to refill it.
     pub(crate) fn tier_for_header(&self, demand: Demand) -> Tier {
-        let has_meta = |it: Drought| {
-            it.beat_at > it.since && it.searched_at - it.beat_at < self.context.timing.space_patience / 4
-        };
+        let has_meta =
+            |it: Drought| it.beat_at > it.since && it.silence() < self.context.timing.space_patience / 4;
         if demand.tier == Tier::Delete && self.drought(demand).is_some_and(has_meta) {
             Tier::Settle
         } else {
@@ -73,8 +72,7 @@ impl Lease {
     pub(crate) fn is_unswept(&self, demand: Demand) -> bool {
         self.drought(demand).is_some_and(|it| {
             it.outlook.room_bytes(&self.plan, demand.tier) >= demand.bytes
-                && (it.searched_at - it.beat_at >= self.context.timing.space_patience / 4
-                    || !it.outlook.serves(demand.tier))
+                && (it.silence() >= self.context.timing.space_patience / 4 || !it.outlook.serves(demand.tier))
         })
     }
 
@@ -83,7 +81,7 @@ impl Lease {
     pub(crate) fn is_forsaken(&self, demand: Demand) -> bool {
         let heap = self.heap.borrow();
         let is_silent =
-            |(_, since): (u16, Time)| heap.refilled_at >= since + self.context.timing.space_patience / 4;
+            |(_, since): (u16, Time)| heap.looked_at >= since + self.context.timing.space_patience / 4;
         self.is_dry(demand) && !heap.is_crowded && heap.beat.is_some_and(is_silent)
     }
 
@@ -137,7 +135,9 @@ impl Lease {
     /// Notes that `tiers` have no room for `bytes`.
     pub(crate) fn note_drought(&self, bytes: u64, tiers: &[Tier], outlook: Outlook) {
         let now = self.context.host.now();
-        let new = Drought { bytes, since: now, searched_at: now, outlook, beat_at: now, hoped_at: now };
+        let looked_at = self.heap.borrow().looked_at;
+        let new =
+            Drought { bytes, since: now, searched_at: now, outlook, looked_at, beat_at: now, hoped_at: now };
         for &tier in tiers {
             let drought = &mut self.heap.borrow_mut().piles[tier as usize].drought;
             // Writes of different sizes share one drought, or each would wait out its own.
@@ -172,7 +172,7 @@ impl Lease {
                 return true;
             }
             // While it rests, the verdict is that of a fresh search.
-            let is_hopeless = |it: Drought| it.searched_at - it.hoped_at >= timing.space_patience;
+            let is_hopeless = |it: Drought| it.looked_at.saturating_sub(it.hoped_at) >= timing.space_patience;
             if self.is_resting(demand) && self.drought(demand).is_some_and(is_hopeless) {
                 return false;
             }

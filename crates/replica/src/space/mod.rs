@@ -97,7 +97,7 @@ impl Lease {
         let tiers = &Tier::ALL[..=demand.tier as usize];
         self.give_back_reserves(&tiers[1..], self.context.host.now());
         let needed = Demand { bytes: demand.bytes + self.heap.borrow().earmarked_bytes, ..demand };
-        let outlook = self.link.read(Outlook::ADDRESS, 8, Flush::No);
+        let (looked_at, outlook) = (self.context.host.now(), self.link.read(Outlook::ADDRESS, 8, Flush::No));
         self.search(needed, needed.bytes + target_bytes).await?;
         let outlook = Outlook::from_word(outlook.word().await?);
         self.note_beat(outlook);
@@ -111,7 +111,7 @@ impl Lease {
             let stock_bytes = heap.stock_bytes();
             heap.budget_bytes = stock_bytes.saturating_sub(target_bytes / 2).max(stock_bytes / 2) as i64;
             heap.refilled_at = self.context.host.now();
-            heap.used_at = heap.refilled_at;
+            (heap.used_at, heap.looked_at) = (heap.refilled_at, looked_at);
             for &tier in tiers {
                 let room_bytes = heap.room_bytes(tier);
                 if room_bytes < needed.bytes {
@@ -123,8 +123,10 @@ impl Lease {
         }
         if !dry_tiers.is_empty() {
             // Gets must not wait, so for them it is enough that only the last reserve is left.
-            if demand.tier > Tier::Put && dry_tiers.contains(&demand.tier.min(Tier::Delete)) {
-                self.context.needy.update(|needy| needy.with(self.box_id));
+            if dry_tiers.contains(&demand.tier.min(Tier::Delete)) {
+                if demand.tier > Tier::Put {
+                    self.context.needy.update(|needy| needy.with(self.box_id));
+                }
                 board::insist_on_sweep(&self.link);
             } else {
                 board::ask_for_sweep(&self.link);

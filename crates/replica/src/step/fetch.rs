@@ -9,6 +9,7 @@ use layout::{Blob, Entry, Head, Header, Parsed, PieceList, SLOT_BYTES, Scratch, 
 use protocol::{Answer, Group, Rank, Remains, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
+use crate::node::rack::FAR_BYTES_MAX;
 use crate::space::pieces::PieceReader;
 use crate::step::{Fault, Record, Route, Step};
 
@@ -34,6 +35,24 @@ impl Step {
     /// The replica to ask first for the values of the state at `rank`.
     pub fn source_of(&self, rank: Rank) -> Replica {
         self.holder(rank).map_or(self.group().primary(rank.view), |(holder, _)| holder)
+    }
+
+    /// A replica in the node's own rack that was heard at the same rank as `source`, if so many `bytes` are worth reading there.
+    pub fn nearer(&self, source: Replica, bytes: usize) -> Option<Replica> {
+        let rack = self.context().rack.get().filter(|_| bytes > FAR_BYTES_MAX)?;
+        let rank = self.summary(source)?.rank();
+        let has_state = |replica| {
+            self.route(replica).is_ok() && self.summary(replica).is_some_and(|it| it.rank() == rank)
+        };
+        self.era().nearer(rack, self.partition(), source, has_state)
+    }
+
+    /// The same for the blobs of `entries`, unless they have come with the source's record.
+    fn nearer_for(&self, source: Replica, entries: &[Entry]) -> Option<Replica> {
+        self.context().rack.get()?;
+        let record = self.sights.borrow()[source].record.clone();
+        let is_to_read = |entry: &&Entry| record.as_ref().is_none_or(|it| it.inline(entry).is_none());
+        self.nearer(source, entries.iter().filter(is_to_read).map(Entry::blob_bytes).sum())
     }
 
     /// The head under which a replica's record can be read. A damaged replica's is only for looking at its remains.
@@ -290,6 +309,7 @@ impl Step {
             || entries.iter().filter(|entry| !self.has_blob(entry)).copied().collect::<SmallVec<[_; 1]>>();
         let mut fault = Fault::Raced;
         let mut spoiled = Vec::new();
+        let source = self.nearer_for(source, entries).unwrap_or(source);
         for replica in [source].into_iter().chain(self.group().members().without(source).iter()) {
             let lacking = lacking();
             if lacking.is_empty() {

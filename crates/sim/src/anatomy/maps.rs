@@ -34,6 +34,11 @@ impl ReplicaFacts<'_> {
     pub fn has_site_of(&self, other: &ReplicaFacts) -> bool {
         self.address == other.address && self.array == other.array
     }
+
+    fn shares_a_rack(&self, replicas: &[ReplicaFacts]) -> bool {
+        !self.rack.is_empty()
+            && replicas.iter().any(|it| it.rack == self.rack && it.position != self.position)
+    }
 }
 
 pub trait MapFacts {
@@ -138,12 +143,9 @@ impl MapFacts for Map {
             if replicas.iter().filter(|it| !it.is_incoming).count() + usize::from(may_keep_one) < 2 {
                 return Some("has given up two replicas of a partition");
             }
-            let fail_together = |one: &ReplicaFacts, other: &ReplicaFacts| {
-                let share_a_rack = !one.rack.is_empty() && one.rack == other.rack;
-                one.address == other.address || (share_a_rack && one.position != other.position)
-            };
-            if (0..replicas.len())
-                .any(|it| replicas[..it].iter().any(|one| fail_together(one, &replicas[it])))
+            let boxes = BTreeSet::from_iter(replicas.iter().map(|it| it.address));
+            if boxes.len() < replicas.len()
+                || (self.version.0 == 1 && replicas.iter().any(|it| it.shares_a_rack(&replicas)))
             {
                 return Some("has a partition that is not in three racks");
             }
@@ -176,6 +178,13 @@ impl MapFacts for Map {
             }
             if partition.floor < before.partition(id).floor {
                 return Some("lowers a floor");
+            }
+            // Only a guest may come to the rack of another, or a replica for which a guest there will make way.
+            let (now, then) = (Vec::from_iter(self.replicas(id)), Vec::from_iter(before.replicas(id)));
+            let has_guest = Replica::POSITIONS.into_iter().any(|it| partition.distant_berth(it).is_some());
+            let shares = |replicas: &[ReplicaFacts]| replicas.iter().any(|it| it.shares_a_rack(replicas));
+            if shares(&now) && !shares(&then) && !has_guest {
+                return Some("has a partition that is not in three racks");
             }
             let is_known = |new: &ReplicaFacts| {
                 before.replicas(id).any(|old| old.has_site_of(new) && old.boot == new.boot)

@@ -50,7 +50,7 @@ fn a_segment_that_is_held_for_the_index_is_freed_only_with_its_lease() {
     play(async |pool, caller| {
         let model = &pool.network.boxes[0];
         let lease = caller.server.node().era().lease(id(0)).cloned().ok_or("it has no lease")?;
-        lease.holds_for_index.set(true);
+        lease.holdings.set(1);
         pool.auditor.damaged.borrow_mut().push(model.address.clone());
         flip_two_bits(model, pool.plan.segment_word(0));
         let first = || pool.anatomy(model).segments().next();

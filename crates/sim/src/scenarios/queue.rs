@@ -148,8 +148,6 @@ fn a_write_that_has_waited_for_a_rival_knows_whether_meta_is_there() {
     let adjust = |recipe: &mut Recipe| {
         super::room::adjust(recipe);
         recipe.meta.grace_patience = ms(12_000);
-        // A drawn mender may watch for less than one of meta's beats. It would then stand in, and sweep for no put.
-        recipe.mender.patience = recipe.mender.patience.max(recipe.meta.take_over_after);
     };
     let cases = [300, 450, 550, 900].into_iter().flat_map(|held| [(held, false), (held, true)]);
     for ((held, has_meta), is_across) in cases.flat_map(|it| [(it, false), (it, true)]) {
@@ -159,7 +157,8 @@ fn a_write_that_has_waited_for_a_rival_knows_whether_meta_is_there() {
             sleeper.process.pause_until(pool.world.now() + ms(10_000));
             pool.world.sleep(ms(1000)).await;
             if !has_meta {
-                kill_all(pool, Role::Meta);
+                // A mender would sweep in its place.
+                [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
             }
             leave_only_reserves(pool);
             let write = async {

@@ -355,7 +355,7 @@ fn a_meta_that_comes_back_takes_over_from_a_stand_in() {
             plan: &lease.plan,
             marks_max: 1,
             patience: ms(1000),
-            defers: false,
+            is_for_reads: false,
         };
         let began = pool.world.now();
         let meta_comes_back = async {

@@ -41,7 +41,9 @@ pub async fn delete_all(caller: &Caller, keys: &[String]) -> Result<(), String> 
     Ok(())
 }
 
+/// No mender stands in for them.
 fn cut_metas_off(pool: &Pool, model: &ModelBox) {
+    kill_all(pool, Role::Mender);
     for meta in pool.with_role(Role::Meta) {
         pool.network.cut(Some(meta.process.clone()), Some(model.process()), pool.world.now() + ms(600_000));
     }

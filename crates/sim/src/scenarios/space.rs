@@ -25,11 +25,18 @@ fn delete_in_full_pool(weather: Weather) {
         |_| (),
         async move |pool, caller| {
             kill_all(pool, Role::Meta);
-            for key in (0..KEYS).cycle().take(100_000) {
-                if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
-                    break;
+            let fill = async {
+                for key in (0..KEYS).cycle().take(100_000) {
+                    if put(pool, &caller, key).await == Outcome::NotDone(Refusal::Full) {
+                        return Ok(());
+                    }
                 }
-            }
+                Err("the pool does not fill up")
+            };
+            // The mender would sweep for the puts.
+            let (world, [a, b, c]) =
+                (&pool.world, [0, 1, 2].map(|index| pool.anatomy(&pool.network.boxes[index])));
+            a.unswept(world, b.unswept(world, c.unswept(world, fill))).await?;
             pool.network.set_weather(weather);
             // Each has a neighbour, so what is left of its bucket needs a new record.
             for key in (0..KEYS).step_by(2) {

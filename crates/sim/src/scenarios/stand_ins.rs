@@ -1,6 +1,7 @@
 //! Whoever sweeps in place of meta must be as careful as meta, and must not be taken for it.
 
 use client::Error;
+use futures::FutureExt;
 use layout::Scratch;
 
 use super::room::{adjust, fill};
@@ -28,28 +29,56 @@ async fn amid_stand_ins<T>(pool: &Pool, act: impl Future<Output = T>) -> T {
 
 /// One sweep of the first box, by a server that does not wait for a mender.
 async fn stand_in(pool: &Pool, caller: &Caller, marks_max: usize) -> Option<()> {
-    let (node, address) = (caller.server.node(), &pool.network.boxes[0].address);
-    let lease = node.era().lease(node.map().find(address)?)?.clone();
-    let (host, watch, plan) = (&*node.context.host, &lease.link, &lease.plan);
-    meta::StandIn { host, address, watch, plan, marks_max, patience: ms(40), defers: false }.run().await
+    sweep_as(pool, caller, 0, marks_max, false).await
 }
 
-/// The sweeps see room, but none of it comes to the puts.
+async fn sweep_as(
+    pool: &Pool,
+    caller: &Caller,
+    index: usize,
+    marks_max: usize,
+    is_for_reads: bool,
+) -> Option<()> {
+    let (node, address) = (caller.server.node(), &pool.network.boxes[index].address);
+    let lease = node.era().lease(node.map().find(address)?)?.clone();
+    let (host, watch, plan) = (&*node.context.host, &lease.link, &lease.plan);
+    meta::StandIn {
+        host,
+        address,
+        watch,
+        plan,
+        marks_max,
+        patience: ms(if is_for_reads { 400 } else { 40 }),
+        is_for_reads,
+    }
+    .run()
+    .await
+}
+
+/// A server's sweeps see room, but are not made for the sake of puts. The mender's are: see [`super::droughts`].
 #[test]
 fn a_put_is_not_told_to_wait_for_a_stand_in() {
-    // A less patient mender would revoke the server, and so free its segments.
-    let adjust = |recipe: &mut Recipe| {
-        adjust(recipe);
-        recipe.mender.patience = ms(1000);
-    };
     play_on_seeds(3, adjust, async |pool, caller| {
+        kill_all(pool, Role::Mender);
+        let (_, sweeper) = super::transactions::another_server(pool).await?;
         pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+        let sweeps = Cell::new(0);
+        let keep_sweeping = async |index| {
+            loop {
+                let has_swept = sweep_as(pool, &sweeper, index, 1000, true).await.is_some();
+                sweeps.update(|sweeps| sweeps + usize::from(has_swept));
+            }
+        };
         let puts = async {
             let alone = caller.server.put("key", "x").await;
             let both = |update: &mut client::Update| ["a", "b"].iter().for_each(|key| update.put(key, "x"));
             [alone, caller.server.update(["a", "b"], both).await]
         };
-        let outcomes = amid_stand_ins(pool, puts).await;
+        let outcomes = futures::select_biased! {
+            outcomes = amid_stand_ins(pool, puts).fuse() => outcomes,
+            _ = futures::future::join_all((0..3).map(keep_sweeping)).fuse() => unreachable!("they never end"),
+        };
+        require(sweeps.get() > 10, "hardly a sweep has ended")?;
         require(outcomes == [Err(Error::Full); 2], &format!("the puts end as {outcomes:?}"))
     });
 }

@@ -100,9 +100,10 @@ fn a_rack_that_goes_back_after_a_death_is_not_believed() {
 }
 
 /// A rack is given up, and returns as another fails.
-fn exchange_racks(partitions: u32) {
+fn exchange_racks(partitions: u32, shares_racks: bool) {
     let adjust = |recipe: &mut Recipe| {
         six_in_three_racks(recipe);
+        recipe.mender.share_racks_after = ms(if shares_racks { 0 } else { 60_000 });
         (recipe.geometry.partitions, recipe.geometry.arrays) = (partitions, 4);
     };
     play_on_seeds(3, adjust, async |pool, caller| {
@@ -119,14 +120,21 @@ fn exchange_racks(partitions: u32) {
 
 #[test]
 fn a_rack_that_was_given_up_stands_in_for_another_when_it_returns() {
-    exchange_racks(4);
+    exchange_racks(4, false);
+}
+
+/// docs/known-issues.md. The rack that fails has two replicas of the key by then.
+#[test]
+#[should_panic(expected = "at 0, Served")]
+fn a_rack_that_was_rebuilt_in_the_other_two_stands_in_for_one_of_those() {
+    exchange_racks(4, true);
 }
 
 /// docs/known-issues.md. Only four boxes can vote here, and the one that is out gives way to make the number odd.
 #[test]
 #[should_panic(expected = "at 0, Served")]
 fn a_rack_that_has_lost_its_vote_stands_in_for_another() {
-    exchange_racks(1);
+    exchange_racks(1, false);
 }
 
 #[test]
