@@ -37,3 +37,15 @@ It lets a user who may only read end a field by `HGETEX`, and lets `COPY` and `M
 
 - The first version **served** a command when the users could not be read, after a second's wait. It used the gate's way to refuse, which only extends a refusal that has begun.
 - A second change did not wake an idle connection. Its waker was one that waking uses up, which had been enough for `CLIENT KILL`.
+
+## What it costs
+
+The gateway's processor time for 300,000 `GET`s, in pipelines of 64 on one thread, seven runs of each in turn. These are development builds on two cores of a busy machine, and the first has other unfinished changes too.
+
+| | median | range |
+|---|---|---|
+| without users | 1,163 ms | 1,016 to 1,199 |
+| `default` | 1,043 | 970 to 1,253 |
+| a user with one pattern and `+@all -@dangerous` | 1,151 | 1,100 to 1,249 |
+
+So `default` pays nothing that these runs can show, and a named user perhaps 0.3 µs for each command.

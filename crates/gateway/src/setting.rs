@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Database, Server};
-use fabric::{Host, Time};
+use fabric::Host;
 use tokio::sync::{Notify, watch};
 
 const LEASE: Duration = Duration::from_millis(500);
@@ -82,10 +82,10 @@ impl<T: Contents> Setting<T> {
         self.edition.load(SeqCst)
     }
 
-    /// Whether the copy has every change that was answered by `now`.
+    /// Whether the copy has every change that was answered by now. Its clock also runs while the machine is suspended.
     #[inline]
-    pub fn is_fresh(&self, now: Time) -> bool {
-        (now.as_micros() as u64) < self.lease_ends_us.load(SeqCst)
+    pub fn is_fresh(&self, host: &dyn Host) -> bool {
+        (host.since_boot().as_micros() as u64) < self.lease_ends_us.load(SeqCst)
     }
 
     /// Waits until the copy has every change that was made before this call. Safe to cancel.
@@ -116,7 +116,7 @@ impl<T: Contents> Setting<T> {
             } else {
                 self.wanted.notified().await;
             }
-            let (ticket, began_at) = (self.asked.load(SeqCst), host.now());
+            let (ticket, began_at) = (self.asked.load(SeqCst), host.since_boot());
             let Some(server) = server() else { continue };
             if let Ok(item) = server.get(T::key()).await {
                 if self.replace(item.map(|item| item.value).unwrap_or_default()) {

@@ -109,10 +109,10 @@ fn memory(_: &Session) -> Vec<String> {
 
 /// As in Redis, an empty database has no line.
 fn keyspace(session: &Session) -> Vec<String> {
-    let census = session.shared().activity.key_count.latest().filter(|census| census.keys > 0);
-    Vec::from_iter(
-        census.map(|census| format!("db0:keys={},expires={},avg_ttl=0", census.keys, census.expiring)),
-    )
+    let census = session.shared().activity.key_count.latest().unwrap_or_default();
+    let used = census.databases.into_iter().enumerate().filter(|(_, [keys, _])| *keys > 0);
+    used.map(|(number, [keys, expiring])| format!("db{number}:keys={keys},expires={expiring},avg_ttl=0"))
+        .collect()
 }
 
 /// How much memory this process has, if the system says.

@@ -32,7 +32,7 @@ impl Source {
         let roll = &self.worker.shared.users.roll;
         self.edition
             .as_ref()
-            .is_none_or(|edition| roll.is_fresh(self.worker.host.now()) && roll.edition() == edition.get())
+            .is_none_or(|edition| roll.is_fresh(&*self.worker.host) && roll.edition() == edition.get())
     }
 }
 

@@ -19,7 +19,7 @@ use crate::store::session::Session;
 pub async fn current(session: &mut Session) -> Result<Arc<Libraries>, Reply> {
     let (store, setting) = (&session.store, &session.store.worker.shared.functions);
     session.functions.get_or_insert_with(|| setting.hold());
-    if !setting.is_fresh(store.worker.host.now()) {
+    if !setting.is_fresh(&*store.worker.host) {
         settings::read_anew(store, setting, UNREADABLE).await?;
     }
     Ok(setting.current())

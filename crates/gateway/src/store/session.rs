@@ -135,7 +135,7 @@ impl Session {
     /// Whether no change of its rights can have been answered that this gateway lacks.
     #[inline]
     pub fn are_rights_fresh(&self) -> bool {
-        self.login.is_none() || self.shared().users.roll.is_fresh(self.store.worker.host.now())
+        self.login.is_none() || self.shared().users.roll.is_fresh(&*self.store.worker.host)
     }
 
     #[inline]

@@ -120,6 +120,10 @@ fn no_name_reaches_another_database_and_all_survive_an_export() {
         Wire::connect(address).expect("SELECT 1 => +OK \n KEYS * => *1 $4 seat \n GET seat => $4 sold");
     };
     is_whole(&address);
+    let lines = "db0:keys=2,expires=0,avg_ttl=0\r\ndb1:keys=1,expires=0,avg_ttl=0\r\n";
+    testkit::eventually("INFO tells them apart", || {
+        Wire::connect(&address).call("INFO keyspace").ends_with(lines)
+    });
 
     let (export, snapshot) = (pool.path("export"), pool.path("dump.rdb"));
     pool.run(&["export", &export]);
