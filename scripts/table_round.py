@@ -64,7 +64,7 @@ class Round:
         self.figures: dict[tuple[str, str], float] = {}
         self.searches: dict[tuple[str, str, str], Json] = {}
         # A thin client's call costs the load about what it costs Valkey. With fewer cores, the load is what is measured.
-        load, boxes = max(len(CORES) * 7 // 16, 1), max(len(CORES) * 5 // 32, 1)
+        load, boxes = len(CORES) // 2, max(len(CORES) // 8, 1)
         self.split = options.cores or (load, len(CORES) - load - boxes - 1, boxes)
         self.load_cores, self.store_cores = CORES[: self.split[0]], CORES[self.split[0] :]
 
