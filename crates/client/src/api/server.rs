@@ -167,6 +167,13 @@ impl Server {
         Server { keeps_dropped_writes: false, ..self }
     }
 
+    /// From now on this server and its clones cache all that they read and write. For the home of its keys.
+    #[doc(hidden)]
+    pub fn caching_eagerly(self) -> Server {
+        self.shared.cache.become_eager();
+        self
+    }
+
     /// The same server, but its gets save a copy: a value may be a slice of the buffer that the reply came in,
     /// and keep all 512 KiB of that alive. For callers that drop each value at once.
     // That gain was not measured apart, and no journal entry covers it. Off, as a value that is kept would hold the
@@ -322,6 +329,28 @@ impl Server {
             let expires_at_ms = condition.holds(update.version(&key)).then(|| update.deadline_ms(expiry))?;
             update.put_until(&key, value.clone(), expires_at_ms);
             update.version(&key)
+        })
+        .await
+    }
+
+    /// Stores a value if the key holds the string `expected`. Returns whether it did, or `None` if it holds another kind.
+    #[doc(hidden)]
+    pub async fn put_if_equal(
+        &self,
+        key: Bytes,
+        value: Bytes,
+        expiry: Expiry,
+        expected: Bytes,
+    ) -> Result<Option<bool>, Error> {
+        self.change_key(key.clone(), Needs::Values, move |update| {
+            update.kind(&key).is_none_or(|kind| kind == ValueKind::STRING).then_some(())?;
+            let is_equal = update.value_bytes(&key) == expected.len()
+                && update.get(&key).is_some_and(|held| held.value == expected);
+            if is_equal {
+                let expires_at_ms = update.deadline_ms(expiry);
+                update.put_until(&key, value.clone(), expires_at_ms);
+            }
+            Some(is_equal)
         })
         .await
     }

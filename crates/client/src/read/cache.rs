@@ -1,17 +1,23 @@
 //! A speed-up: values of committed states, by bucket. An entry is used only when a quorum has just shown its rank,
 //! and no two states have one rank while a server keeps [its leases](replica::Era::claims). So the cache saves a round trip, and can never make an answer stale.
+//!
+//! A server that shares its keys with many others keeps only what it has met twice. One that is their home keeps all
+//! that it reads, and what it writes: it is **eager**.
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 
 use bytes::Bytes;
+use fabric::Time;
 use foldhash::fast::FixedState;
-use layout::{Bucket, Entry, Fingerprint};
+use layout::{Blob, Bucket, Entry, Fingerprint, Role, intent_on};
 use protocol::Rank;
 use quick_cache::Weighter;
 use quick_cache::unsync::DefaultLifecycle;
-use replica::Era;
+use replica::{Context, Era};
 
+/// A larger value is kept only once it is read.
+const WRITTEN_BYTES_MAX: usize = 8 << 10;
 const SAMPLE_ONE_IN: u32 = 16;
 /// Enough for a cache of 8 GiB.
 const DIGESTS_MAX: usize = 1 << 24;
@@ -19,8 +25,15 @@ const DIGESTS_MAX: usize = 1 << 24;
 struct Cached {
     claims: u64,
     rank: Rank,
-    entry: Entry,
-    value: Bytes,
+    hit: Hit,
+}
+
+#[derive(Clone)]
+pub struct Hit {
+    pub entry: Entry,
+    pub value: Bytes,
+    /// By then the server knew its state to be committed. Only an eager cache tells.
+    pub known_at: Time,
 }
 
 #[derive(Clone)]
@@ -28,7 +41,7 @@ struct BySize;
 
 impl Weighter<Bucket, Cached> for BySize {
     fn weight(&self, _: &Bucket, cached: &Cached) -> u64 {
-        (2 * size_of::<Cached>() + cached.value.len()) as u64
+        (2 * size_of::<Cached>() + cached.hit.value.len()) as u64
     }
 }
 
@@ -41,6 +54,7 @@ pub struct Cache {
     met: Box<[Cell<u16>]>,
     /// Out of 65,536: how often a sampled bucket has lately been as it was last met.
     unchanged: Cell<u32>,
+    is_eager: Cell<bool>,
 }
 
 impl Cache {
@@ -55,7 +69,12 @@ impl Cache {
             )),
             met: vec![Cell::new(0); (bytes / 512).clamp(1, DIGESTS_MAX)].into(),
             unchanged: Cell::new(1 << 16),
+            is_eager: Cell::new(false),
         }
+    }
+
+    pub fn become_eager(&self) {
+        self.is_eager.set(self.entries.borrow().capacity() > 0);
     }
 
     #[inline]
@@ -75,38 +94,64 @@ impl Cache {
     /// Notes that a state was met. Returns whether it had been met before, and so is worth remembering.
     #[inline]
     pub fn meet(&self, bucket: Bucket, rank: Rank) -> bool {
-        self.serves(bucket) && {
-            let (last, digest) = self.digest(bucket, rank);
-            last.replace(digest) == digest
-        }
+        self.is_eager.get()
+            || self.serves(bucket) && {
+                let (last, digest) = self.digest(bucket, rank);
+                last.replace(digest) == digest
+            }
     }
 
     /// Each look at a sampled bucket also counts toward the estimate of how often states are unchanged.
     #[inline]
-    pub fn value(
-        &self,
-        era: &Era,
-        bucket: Bucket,
-        rank: Rank,
-        fingerprint: Fingerprint,
-    ) -> Option<(Entry, Bytes)> {
-        if !self.serves(bucket) {
-            return None;
-        }
+    fn has_met(&self, bucket: Bucket, rank: Rank) -> bool {
         let (last, digest) = self.digest(bucket, rank);
         let has_met = last.get() == digest;
         if bucket.index.is_multiple_of(SAMPLE_ONE_IN) {
             self.unchanged.update(|share| share - share / 256 + if has_met { 256 } else { 0 });
         }
-        let entries = has_met.then(|| self.entries.borrow())?;
-        let cached = entries
-            .get(&bucket)
-            .filter(|it| (it.claims, it.rank) == (era.claims, rank) && it.entry.fingerprint == fingerprint)?;
-        Some((cached.entry, cached.value.clone()))
+        has_met
     }
 
     #[inline]
-    pub fn remember(&self, era: &Era, bucket: Bucket, rank: Rank, entry: Entry, value: Bytes) {
-        self.entries.borrow_mut().insert(bucket, Cached { claims: era.claims, rank, entry, value });
+    pub fn value(&self, era: &Era, bucket: Bucket, rank: Rank, fingerprint: Fingerprint) -> Option<Hit> {
+        (self.is_eager.get() || (self.serves(bucket) && self.has_met(bucket, rank))).then_some(())?;
+        let entries = self.entries.borrow();
+        let is_wanted = |it: &&Cached| {
+            (it.claims, it.rank) == (era.claims, rank) && it.hit.entry.fingerprint == fingerprint
+        };
+        Some(entries.get(&bucket).filter(is_wanted)?.hit.clone())
+    }
+
+    /// For a state that calls may be answered from, and that has no guard.
+    #[inline]
+    pub fn remember(
+        &self,
+        context: &Context,
+        era: &Era,
+        bucket: Bucket,
+        rank: Rank,
+        entry: Entry,
+        value: Bytes,
+    ) {
+        let known_at = if self.is_eager.get() { context.host.now() } else { Time::MAX };
+        let hit = Hit { entry, value, known_at };
+        self.entries.borrow_mut().insert(bucket, Cached { claims: era.claims, rank, hit });
+    }
+
+    /// What is worth [remembering](Cache::remember) of `key`, once a state with these `entries` and new `blobs` is committed.
+    #[inline]
+    pub fn written(
+        &self,
+        key: Fingerprint,
+        entries: &[Entry],
+        blobs: &[(Entry, Blob)],
+    ) -> Option<(Entry, Bytes)> {
+        (self.is_eager.get() && intent_on(entries, key).is_none()).then_some(())?;
+        let mut parts = entries.iter().filter(|it| it.fingerprint == key && it.role == Role::Value);
+        let entry =
+            parts.next().filter(|it| parts.next().is_none() && it.blob_bytes() <= WRITTEN_BYTES_MAX)?;
+        let (_, blob) = blobs.iter().find(|(held, _)| held.same_blob(entry))?;
+        // The caller's bytes may be a slice of something far larger.
+        Some((*entry, Bytes::copy_from_slice(&blob.value)))
     }
 }

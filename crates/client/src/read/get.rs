@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::error::Error;
 use crate::guard;
+use crate::read::cache::Hit;
 use crate::read::large_reads::Room;
 use crate::read::quick_get::QuickGet;
 use crate::shared::Shared;
@@ -35,7 +36,15 @@ pub async fn get(shared: &Shared, key: &[u8], deadline: Time, share: bool) -> Re
     let (bucket, fingerprint) = era.map.locate(key);
     let mut slots = None;
     if let Some(mut flat) = Flat::for_get(&shared.node, &era, bucket, deadline) {
-        let quick = QuickGet { shared, era: &era, key, bucket, fingerprint, shares_reply: share };
+        let quick = QuickGet {
+            shared,
+            era: &era,
+            key,
+            bucket,
+            fingerprint,
+            shares_reply: share,
+            bytes_max: usize::MAX,
+        };
         for tries in 1.. {
             if let Some(found) = quick.get(&mut flat).await {
                 return Ok(found);
@@ -140,7 +149,7 @@ async fn attempt(
     if !summary.may_hold(fingerprint) {
         return found(Found::absent_at(rank)).await;
     }
-    if let Some((entry, value)) = shared.cache.value(step.era(), step.bucket, rank, fingerprint) {
+    if let Some(Hit { entry, value, .. }) = shared.cache.value(step.era(), step.bucket, rank, fingerprint) {
         step.context().stats().cache_hits += 1;
         return found(Found::present(&entry, value, rank)).await;
     }
@@ -169,7 +178,7 @@ async fn attempt(
     // The cache knows a state by its rank, so it must get no twin.
     committed.confirm(step).await?;
     if !is_guarded && shared.cache.meet(step.bucket, rank) {
-        shared.cache.remember(step.era(), step.bucket, rank, entry, value.clone());
+        shared.cache.remember(step.context(), step.era(), step.bucket, rank, entry, value.clone());
     }
     Ok(Attempt::Found(Found::present(&entry, value, rank)))
 }

@@ -5,5 +5,6 @@ pub(crate) mod get;
 pub(crate) mod known_heads;
 pub(crate) mod large_reads;
 pub(crate) mod quick_get;
+pub(crate) mod reader;
 pub(crate) mod same_reads;
 pub(crate) mod watermark;

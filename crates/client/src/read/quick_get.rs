@@ -10,6 +10,7 @@ use protocol::Replica;
 use replica::Era;
 use replica::register::{Flat, Latest};
 
+use crate::read::cache::Hit;
 use crate::read::large_reads::Room;
 use crate::shared::Shared;
 use crate::types::Found;
@@ -22,6 +23,15 @@ pub struct QuickGet<'a> {
     pub fingerprint: Fingerprint,
     /// The value may be a slice of the reply that brought it.
     pub shares_reply: bool,
+    /// It reads no more at once, and takes no larger value from the cache.
+    pub bytes_max: usize,
+}
+
+/// What the latest state tells of the key with no further read.
+pub enum AtHand {
+    Absent,
+    Cached(Hit),
+    Nothing,
 }
 
 /// A read of the start of a record, or of all of it.
@@ -36,25 +46,48 @@ impl<'a> QuickGet<'a> {
     /// If the key has a deadline, the clock has been checked since it was read.
     #[inline]
     pub async fn get(&self, flat: &mut Flat<'_>) -> Option<Found> {
-        let Shared { cache, heads, reads_deadlines, same_reads, .. } = self.shared;
-        let read = |link: &Link, address, length, flush| same_reads.read(link, address, length, flush);
-        let Latest { committed, holder, summary, is_at_rest } =
-            flat.read(read, self.shared.is_busy()).await?;
-        if is_at_rest {
+        let latest = flat.read(self.shared_read(), self.shared.is_busy()).await?;
+        let at_hand = self.at_hand(flat, &latest)?;
+        self.finish(flat, &latest, at_hand).await
+    }
+
+    /// Sends a read, unless another get's will do.
+    #[inline]
+    pub fn shared_read(&self) -> impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy + use<'a> {
+        let same_reads = &self.shared.same_reads;
+        move |link, address, length, flush| same_reads.read(link, address, length, flush)
+    }
+
+    #[inline]
+    pub fn at_hand(&self, flat: &Flat, latest: &Latest) -> Option<AtHand> {
+        let Shared { cache, heads, .. } = self.shared;
+        if latest.is_at_rest {
             heads.note(self.shared.context(), self.era, self.bucket, flat.slots()?);
         }
-        let (rank, is_subject) = (committed.rank(), summary.subject == Some(self.fingerprint));
-        if !summary.may_hold(self.fingerprint) {
+        if !latest.summary.may_hold(self.fingerprint) {
             // An empty child may be unborn, which is for a step to judge.
-            self.era.map.parent(self.bucket).is_none().then_some(())?;
-            return flat.confirm().await.map(|()| Found::absent_at(rank));
+            return self.era.map.parent(self.bucket).is_none().then_some(AtHand::Absent);
         }
+        let Some(hit) = cache.value(self.era, self.bucket, latest.committed.rank(), self.fingerprint) else {
+            return Some(AtHand::Nothing);
+        };
+        (hit.value.len() <= self.bytes_max).then_some(())?;
+        self.shared.context().stats().cache_hits += 1;
+        Some(AtHand::Cached(hit))
+    }
+
+    /// Reads what is not at hand, confirms the state, and checks the clock.
+    #[inline]
+    pub async fn finish(&self, flat: &mut Flat<'_>, latest: &Latest, at_hand: AtHand) -> Option<Found> {
+        let Shared { cache, reads_deadlines, .. } = self.shared;
+        let (rank, holder, summary) = (latest.committed.rank(), latest.holder, &latest.summary);
+        let is_subject = summary.subject == Some(self.fingerprint);
         let mut check = None;
-        let (entry, value) = if let Some(cached) = cache.value(self.era, self.bucket, rank, self.fingerprint)
-        {
+        let (entry, value) = if let AtHand::Cached(Hit { entry, value, .. }) = at_hand {
             flat.confirm().await?;
-            self.shared.context().stats().cache_hits += 1;
-            cached
+            (entry, value)
+        } else if let AtHand::Absent = at_hand {
+            return flat.confirm().await.map(|()| Found::absent_at(rank));
         } else {
             let near = flat.nearer(holder);
             let mut reading = self.read(flat, near.unwrap_or(holder), is_subject)?;
@@ -72,7 +105,7 @@ impl<'a> QuickGet<'a> {
             let (keeps, value) = (cache.meet(self.bucket, rank), reading.ticket.share(value));
             let value = if self.shares_reply && !keeps { value } else { Bytes::copy_from_slice(&value) };
             if keeps {
-                cache.remember(self.era, self.bucket, rank, entry, value.clone());
+                cache.remember(self.shared.context(), self.era, self.bucket, rank, entry, value.clone());
             }
             (entry, value)
         };
@@ -88,7 +121,7 @@ impl<'a> QuickGet<'a> {
     fn read(&self, flat: &Flat, holder: Replica, is_subject: bool) -> Option<Reading<'a>> {
         let extent = flat.extent(holder)?;
         let length = (extent.bytes as usize).min(if is_subject { usize::MAX } else { Header::GUESS_BYTES });
-        if length >= self.shared.node.geometry.part_bytes() {
+        if length >= self.shared.node.geometry.part_bytes() || length > self.bytes_max {
             // The value is probably in parts.
             return None;
         }
@@ -131,7 +164,8 @@ impl<'a> QuickGet<'a> {
                         let has_left = geometry.has_left(&header.state.entries, self.key, self.fingerprint);
                         return (!has_left).then_some((header.state.author, None));
                     };
-                    break (parts.next().is_none() && !entry.is_in_pieces())
+                    let is_plain = parts.next().is_none() && !entry.is_in_pieces();
+                    break (is_plain && entry.blob_bytes() <= self.bytes_max)
                         .then_some((header.state.author, entry))?;
                 }
                 &Parsed::Longer(length) if length <= reading.extent.bytes as usize => {

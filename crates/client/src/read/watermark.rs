@@ -51,6 +51,13 @@ impl Watermark {
     }
 }
 
+/// A read answers only from what is committed.
+impl From<Sight> for Watermark {
+    fn from(Sight { rank, version, timeline }: Sight) -> Watermark {
+        Watermark { rank, version, timeline }
+    }
+}
+
 /// How recent a [`Watermark`] should be. Any is right, but one that is too low has reads run again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recency {

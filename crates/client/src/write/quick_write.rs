@@ -295,8 +295,15 @@ impl<'a> QuickWrite<'a> {
         }
         // It may stand in for other puts of its key.
         let is_subject = made.entries.first().is_some_and(|it| it.fingerprint == self.keys[0].1);
+        let written =
+            write.next_rank().zip(self.shared.cache.written(self.keys[0].1, &made.entries, &write.blobs));
         let in_vain = match write.race(made.entries, self.terms.needs == Needs::Nothing && is_subject).await {
-            Raced::Committed => return Attempt::Committed,
+            Raced::Committed => {
+                if let Some((rank, (entry, value))) = written {
+                    self.shared.cache.remember(self.shared.context(), era, self.bucket, rank, entry, value);
+                }
+                return Attempt::Committed;
+            }
             Raced::Unfinished(sequel) => return Attempt::Unfinished(sequel),
             Raced::Unsent => Attempt::Unusual,
             Raced::Lost => Attempt::Lost,

@@ -29,6 +29,11 @@ impl<'a> Comparison<'a> {
         Some(Comparison { operand, is_of_digests, wants_equal })
     }
 
+    /// The operand of IFEQ.
+    pub fn wanted_value(self) -> Option<&'a Bytes> {
+        (self.wants_equal && !self.is_of_digests).then_some(self.operand)
+    }
+
     /// An absent key equals nothing.
     pub fn holds(self, draft: &mut Draft, key: &[u8]) -> Result<bool, Reply> {
         let is_equal = match draft.get_string(key)? {

@@ -1,7 +1,7 @@
 //! Commands on strings, counters and keys.
 
 use bytes::Bytes;
-use client::{Expiry, VALUE_BYTES_MAX, ValueKind};
+use client::{Condition, Expiry, VALUE_BYTES_MAX, ValueKind};
 
 use super::collections::at_least;
 use super::conditions::Comparison;
@@ -10,6 +10,7 @@ use super::floats::Float;
 use crate::draft::{Draft, Value};
 use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::resp::words::{lowercase, option_name};
+use crate::store::PutCondition;
 
 pub const TOO_LONG: Reply =
     Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");
@@ -118,6 +119,12 @@ impl<'a> Options<'a> {
         Ok(())
     }
 
+    /// `None` if the time is bad, or only an update can tell what it means.
+    fn expiry(&self, now_ms: u64, command: &[u8]) -> Option<Expiry> {
+        let Some(Lifetime::Until(clock, _)) = self.lifetime else { return Some(Expiry::Never) };
+        clock.expiry(self.deadline_ms(now_ms, command).ok()??, now_ms)
+    }
+
     fn deadline_ms(&self, now_ms: u64, command: &[u8]) -> Result<Option<u64>, Reply> {
         let Some(Lifetime::Until(clock, time)) = self.lifetime else { return Ok(None) };
         clock.positive_deadline_ms(time, now_ms, command).map(Some)
@@ -127,8 +134,18 @@ impl<'a> Options<'a> {
 /// If this SET neither depends on the old value nor reports it, and so is a plain put: its expiry.
 pub fn plain_set(words: &[Bytes], now_ms: u64) -> Option<Expiry> {
     let options = Options::parse(&words[3..], Taker::Set).ok().filter(Options::is_blind)?;
-    let Some(Lifetime::Until(clock, _)) = options.lifetime else { return Some(Expiry::Never) };
-    clock.expiry(options.deadline_ms(now_ms, &words[0]).ok()??, now_ms)
+    options.expiry(now_ms, &words[0])
+}
+
+/// If this SET is a plain put but for NX, XX or IFEQ: its expiry and that condition.
+pub fn conditional_set(words: &[Bytes], now_ms: u64) -> Option<(Expiry, PutCondition)> {
+    let mut options = Options::parse(&words[3..], Taker::Set).ok()?;
+    let condition = match options.only.take()? {
+        Only::Absent => PutCondition::Is(Condition::Absent),
+        Only::Present => PutCondition::Is(Condition::Present),
+        Only::If(comparison) => PutCondition::Equals(comparison.wanted_value()?.clone()),
+    };
+    Some((options.is_blind().then(|| options.expiry(now_ms, &words[0]))??, condition))
 }
 
 /// The same for SETEX and PSETEX, unless their time is bad.

@@ -3,6 +3,7 @@
 pub(crate) mod blocking;
 pub(crate) mod dispatch;
 pub(crate) mod functions;
+pub(crate) mod get_batch;
 pub(crate) mod helper_job;
 pub(crate) mod key_search;
 pub(crate) mod pipeline;
@@ -62,11 +63,15 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         (name @ "set", words @ [_, key, value, ..])
         | (name @ ("setex" | "psetex"), words @ [_, key, _, value]) => {
             let plain = if name == "set" { strings::plain_set } else { strings::plain_set_expiring };
-            if let Some(server) = store.worker.server()
-                && let Some(expiry) = plain(words, server.latest_ms())
-            {
+            let now_ms = store.worker.server().map(|server| server.latest_ms());
+            if let Some(expiry) = now_ms.and_then(|now_ms| plain(words, now_ms)) {
                 store.put(key, value.clone(), expiry).await?;
                 return Ok(Reply::OK);
+            } else if name == "set"
+                && let Some((expiry, condition)) = now_ms.and_then(|it| strings::conditional_set(words, it))
+                && let Some(has_held) = store.put_if(key, value.clone(), expiry, condition).await?
+            {
+                return Ok(if has_held { Reply::OK } else { Reply::Nil });
             }
         }
         ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {

@@ -6,6 +6,7 @@
 //!
 //! - A **fold**: neighbouring commands on one tag run in order inside one update.
 //! - A **read batch**: neighbouring reads run at once, and [`read_batch`] proves that they took effect in order.
+//!   A [`get_batch`] does the same for plain GETs, mostly in one round trip.
 //! - A [`write_batch`]: a long run of writes on many tags, which commit together.
 //! - Neighbouring PUBLISHes, whose messages travel together.
 //! - A [`script_batch`].
@@ -31,7 +32,7 @@ use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
 use crate::execute::write_batch::{self, Pace};
-use crate::execute::{dispatch, functions, script_batch};
+use crate::execute::{dispatch, functions, get_batch, script_batch};
 use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
 use crate::resp::reply::Reply;
@@ -407,8 +408,10 @@ impl Pipeline {
             let on_tag = |waiting: &&Waiting| waiting.tag() == self.waiting[0].tag();
             let foldable = 1 + self.candidates(FOLD_MAX).skip(1).take_while(on_tag).count();
             let reads = self.candidates(self.calls_max.min(foldable + 1)).map_while(Waiting::as_read).count();
-            if reads > foldable {
-                self.read_batch(&session.store).await
+            if let Some(replies) = self.get_batch(&session.store, foldable).await {
+                replies
+            } else if reads > foldable {
+                Box::pin(self.read_batch(&session.store)).await
             } else {
                 self.fold(&session.store, foldable).await
             }
@@ -501,6 +504,12 @@ impl Pipeline {
         if self.calls_max < write_batch::WRITES_MIN { 0 } else { count.min(self.calls_max) }
     }
 
+    /// Those of the leading reads that are for a [`get_batch`].
+    fn leading_gets(&self, store: &Store) -> impl Iterator<Item = Read<'_>> {
+        let count = if store.declines.allow_try() { self.calls_max } else { 0 };
+        self.candidates(count).map_while(Waiting::as_read).take_while(|it| it.request.command.name == "get")
+    }
+
     /// How many of the first commands can share a [`script_batch`].
     fn leading_scripts(&self) -> usize {
         let requests = || self.candidates(script_batch::SCRIPTS_MAX).map_while(|it| it.request.as_ref().ok());
@@ -524,10 +533,32 @@ impl Pipeline {
         let requests = Vec::from_iter(self.take(count));
         let replies = {
             let fold = pin!(execute::folded(store, &requests, store.turn_reply_bytes_max()));
-            read_batch::prepare(store, &self.leading_reads(), fold).await
+            // GETs have their own way to keep their order.
+            let reads = if self.leading_gets(store).next().is_some() {
+                SmallVec::new()
+            } else {
+                self.leading_reads()
+            };
+            read_batch::prepare(store, &reads, fold).await
         };
         self.put_back(requests, replies.len());
         replies
+    }
+
+    /// `None` if a fold of `foldable` commands does more, or the first command needs another way.
+    async fn get_batch(&mut self, store: &Store, foldable: usize) -> Option<Vec<Reply>> {
+        let gets: SmallVec<[_; WINDOW_START]> = self.leading_gets(store).collect();
+        let count = gets.len();
+        (count > foldable || (count, foldable) == (1, 1)).then_some(())?;
+        let get_batch::Outcome { replies, has_met_change } = get_batch::run(store, &gets).await;
+        drop(gets);
+        self.waiting.drain(..replies.len());
+        if has_met_change {
+            self.window = self.window.min(4 * replies.len()).max(WINDOW_MIN);
+        } else if count == self.window && replies.len() + 1 >= count {
+            self.widen(&replies);
+        }
+        Some(replies).filter(|replies| !replies.is_empty())
     }
 
     async fn read_batch(&mut self, store: &Store) -> Vec<Reply> {

@@ -100,7 +100,8 @@ impl Service {
     /// Joins the pool and keeps time. It ends only if the boxes at `addresses` turn this gateway away.
     pub async fn run(&self, addresses: &[String]) -> ConnectError {
         let worker = &self.worker;
-        worker.host.spawn(Box::pin(worker.post.clone().deliver(worker.clone())));
+        worker.host.spawn(Box::pin(worker.post.clone().deliver(worker.clone(), |it| it.server())));
+        worker.host.spawn(Box::pin(worker.post.clone().answer_gets()));
         let (gate, homes) = (worker.gate.clone(), worker.shared.homes.count());
         worker.host.spawn(Box::pin(gate.keep(
             worker.host.clone(),
@@ -159,7 +160,7 @@ impl Service {
         let mut attempts = 0u64;
         loop {
             match Server::connect(worker.host.clone(), addresses, self.config.clone()).await {
-                Ok(server) => return Ok(server.abandoning_dropped_writes()),
+                Ok(server) => return Ok(server.abandoning_dropped_writes().caching_eagerly()),
                 Err(error @ ConnectError::Rejected { .. }) => return Err(error),
                 Err(error) => {
                     attempts += 1;

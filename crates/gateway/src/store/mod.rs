@@ -13,6 +13,7 @@
 //! the wait, no write leaves for a [caller](crate::patience::caller) that has given up.
 
 mod joint;
+pub(crate) mod quick_gets;
 pub(crate) mod session;
 
 use std::cell::{Cell, RefCell};
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::internal::{Found, PoolTime, Reading, Recall, Recency, Sendings, Share, Watermark};
-use client::{Error, Expiry, Increment, Server, UPDATE_KEYS_MAX, Update};
+use client::{Condition, Error, Expiry, Increment, Server, UPDATE_KEYS_MAX, Update};
 use fabric::Time;
 use futures::FutureExt;
 use futures::future::{Either, OptionFuture};
@@ -39,6 +40,7 @@ use crate::pubsub::message::Message;
 use crate::resp::reply::{Reply, TURN_REPLY_BYTES_MAX};
 use crate::resp::words::footprint_bytes;
 use crate::shared::WORK_AFTER_STOP_MAX;
+use crate::store::quick_gets::Declines;
 use crate::threads::post::TimedOut;
 use crate::worker::Worker;
 
@@ -102,6 +104,12 @@ impl From<Access> for Needs {
     }
 }
 
+/// What a put can demand of its key with no update.
+pub enum PutCondition {
+    Is(Condition),
+    Equals(Bytes),
+}
+
 /// What an update may return.
 pub trait Footprint {
     fn footprint_bytes(&self) -> usize;
@@ -162,6 +170,7 @@ pub struct Store {
     lost_time: Cell<Duration>,
     /// Present while the running commands are overdue: since when they have been.
     overdue_since: Cell<Option<Time>>,
+    pub declines: Declines,
 }
 
 impl Store {
@@ -178,6 +187,7 @@ impl Store {
             walk_until: Cell::new(None),
             lost_time: Cell::default(),
             overdue_since: Cell::new(None),
+            declines: Declines::default(),
         }
     }
 
@@ -187,6 +197,7 @@ impl Store {
         self.turn_failed.set(false);
         self.turn_wrote.set(false);
         self.overdue_since.set(overdue_since);
+        self.declines.begin_turn();
     }
 
     /// Then a turn that has a reply begins no further call.
@@ -244,7 +255,12 @@ impl Store {
     }
 
     pub async fn find(&self, key: &[u8]) -> Result<Found, Reply> {
-        Ok(self.find_and(key, |_, _| ()).await?.0)
+        if self.declines.allow_try()
+            && let Some(seen) = self.take(self.begin_gets().await?.ask(key).await)?
+        {
+            return Ok(seen.found);
+        }
+        Ok(Box::pin(self.find_and(key, |_, _| ())).await?.0)
     }
 
     /// Also returns what `tell` makes of it on the server that has found it.
@@ -295,6 +311,26 @@ impl Store {
         })
         .await
         .inspect(|()| self.worker.note_write())
+    }
+
+    /// Returns whether the `condition` held, or `None` if the key is of a kind that it cannot judge.
+    pub async fn put_if(
+        &self,
+        key: &Bytes,
+        value: Bytes,
+        expiry: Expiry,
+        condition: PutCondition,
+    ) -> Result<Option<bool>, Reply> {
+        let owned = key.clone();
+        let put = async move |server: &Server, _: &Worker| match condition {
+            PutCondition::Is(it) => Ok(Some(server.put_if(owned, value, expiry, it).await?.is_some())),
+            PutCondition::Equals(expected) => server.put_if_equal(owned, value, expiry, expected).await,
+        };
+        let has_held = self.at_home(Access::Write, key, None, put).await?;
+        if has_held == Some(true) {
+            self.worker.note_write();
+        }
+        Ok(has_held)
     }
 
     pub async fn delete(&self, key: &Bytes) -> Result<bool, Reply> {
@@ -599,9 +635,7 @@ impl Store {
             self.caller.wait().note_advance(now);
         }
         let (server, time_left) = match self.worker.server() {
-            Some(server)
-                if waited_since.is_none() && self.turn_waited.get().is_zero() && !self.is_overdue() =>
-            {
+            Some(server) if waited_since.is_none() && self.time_spent().is_zero() && !self.is_overdue() => {
                 (server, self.worker.timeout)
             }
             _ => {
@@ -636,10 +670,15 @@ impl Store {
         Ok(time_left)
     }
 
+    /// What each call of this turn has lost of its timeout before it begins.
+    fn time_spent(&self) -> Duration {
+        self.turn_waited.get() + self.declines.time_lost()
+    }
+
     fn time_left(&self, began_at: Time) -> Duration {
         let timeout = self.worker.timeout;
         let deadline = match self.overdue_since.get() {
-            None => began_at + timeout - self.turn_waited.get(),
+            None => (began_at + timeout).saturating_sub(self.time_spent()),
             // However many are overdue, all have their answer within one more timeout.
             Some(since) => (began_at + timeout / OVERDUE_READ_DIVISOR).min(since + timeout),
         };

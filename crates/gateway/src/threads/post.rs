@@ -3,10 +3,12 @@
 //! A thread sends an **errand**, a closure, to another's inbox. That thread runs it, and sends its result back the
 //! same way. Nothing else is shared: each result is handed to its waiting task by the thread that owns the task.
 //!
+//! Most calls are gets. Those travel as plain data, and the home's [`Reader`] answers many at once.
+//!
 //! The queues need no limit of their own. Each errand has a command that waits for it, and those are limited.
 
 use std::any::Any;
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
@@ -15,18 +17,42 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use client::Server;
+use client::internal::{Get, Reader, Seen};
 use fabric::{Host, Time};
 use slab::Slab;
 
-type Outcome = Box<dyn Any + Send>;
+enum Outcome {
+    OfErrand(Box<dyn Any + Send>),
+    OfGet(Option<Seen>),
+}
+
+/// Who waits for a get.
+#[derive(Clone, Copy)]
+struct Asker {
+    thread: u32,
+    ticket: u32,
+}
 
 /// Starts an errand's task. `C` is what an errand is given by the thread that runs it.
 type Begin<C> = Box<dyn FnOnce(&Rc<Post<C>>, &C) + Send>;
 
 enum Letter<C> {
     Errand(Begin<C>),
-    Outcome { ticket: usize, outcome: Outcome },
-    CallOff { sender: usize, ticket: usize },
+    Outcome {
+        ticket: usize,
+        outcome: Outcome,
+    },
+    CallOff {
+        sender: usize,
+        ticket: usize,
+    },
+    Get(Get, Asker),
+    /// Comes before the outcomes of gets: the time by their sender's own clock.
+    Postmark {
+        sender: usize,
+        at: Time,
+    },
 }
 
 /// Aligned so that two inboxes never share a cache line.
@@ -56,8 +82,12 @@ impl<C> Inbox<C> {
     }
 
     fn push(&self, letter: Letter<C>) {
+        self.add(|letters| letters.push(letter));
+    }
+
+    fn add(&self, add: impl FnOnce(&mut Vec<Letter<C>>)) {
         let mut contents = self.contents.lock().expect("not poisoned");
-        contents.0.push(letter);
+        add(&mut contents.0);
         self.has_letters.store(true, Relaxed);
         let sleeper = contents.1.take();
         drop(contents);
@@ -113,6 +143,9 @@ pub struct Post<C> {
     sent: RefCell<Slab<Sent>>,
     /// By sender and ticket.
     running: RefCell<Vec<Vec<Running>>>,
+    reader: Rc<Reader<Asker>>,
+    /// By thread: a time that its clock is known to have shown.
+    postmarks: Box<[Cell<Time>]>,
 }
 
 /// The other thread gave no outcome by the deadline. It may have begun the errand.
@@ -121,7 +154,9 @@ pub struct TimedOut;
 impl<C: Clone + 'static> Post<C> {
     pub fn new(host: Rc<dyn Host>, thread: usize, inboxes: Arc<[Inbox<C>]>) -> Rc<Post<C>> {
         let running = RefCell::new(inboxes.iter().map(|_| Vec::new()).collect());
-        Rc::new(Post { host, thread, inboxes, sent: RefCell::default(), running })
+        let postmarks = inboxes.iter().map(|_| Cell::default()).collect();
+        let (sent, reader) = Default::default();
+        Rc::new(Post { host, thread, inboxes, sent, running, reader, postmarks })
     }
 
     /// Whether `thread` is another one, and takes errands.
@@ -148,17 +183,68 @@ impl<C: Clone + 'static> Post<C> {
             // A late call-off may have been meant for the ticket's last errand.
             *post.running(sender, ticket) = Running::default();
             post.host.spawn(Box::pin(async move {
-                let outcome: Outcome = tokio::select! {
+                let outcome = Outcome::OfErrand(tokio::select! {
                     biased;
                     output = errand(context) => Box::new(output),
                     () = replier.called_off(sender, ticket) => Box::new(()),
-                };
+                });
                 replier.running(sender, ticket).waker = None;
                 replier.inboxes[sender].push(Letter::Outcome { ticket, outcome });
             }));
         })));
-        let unpack = |outcome: Outcome| *outcome.downcast().expect("a `T`");
+        let unpack = |outcome| match outcome {
+            Outcome::OfErrand(output) => *output.downcast().expect("a `T`"),
+            Outcome::OfGet(_) => unreachable!("it was an errand"),
+        };
         Receipt { post: self, thread, ticket: Some(ticket), calls_off: false, unpack }
+    }
+
+    /// Has the [`Reader`] of `home` try a get, or else that of this thread, which has the `server`.
+    #[inline]
+    pub fn get(
+        &self,
+        home: Option<usize>,
+        server: &Server,
+        key: &[u8],
+        deadline: Time,
+    ) -> Receipt<'_, C, Option<Seen>> {
+        let ticket = self.sent.borrow_mut().insert(Sent::Awaited { deadline, waker: None });
+        let (asker, thread) =
+            (Asker { thread: self.thread as u32, ticket: ticket as u32 }, home.unwrap_or(self.thread));
+        let get = Get { key: key.into(), deadline, old_before: self.postmarks[thread].get() };
+        match home {
+            Some(home) => self.inboxes[home].push(Letter::Get(get, asker)),
+            None => self.reader.ask(server, get, asker),
+        }
+        let unpack = |outcome| match outcome {
+            Outcome::OfGet(seen) => seen,
+            Outcome::OfErrand(_) => unreachable!("it was a get"),
+        };
+        Receipt { post: self, thread, ticket: Some(ticket), calls_off: false, unpack }
+    }
+
+    /// Sends the outcomes of gets back for ever, with one lock for all that go to one thread.
+    pub async fn answer_gets(self: Rc<Self>) {
+        let mut outgoing = Vec::from_iter(self.inboxes.iter().map(|_| Vec::new()));
+        loop {
+            let sort = |Asker { thread, ticket }, seen| {
+                let (thread, ticket, outcome) = (thread as usize, ticket as usize, Outcome::OfGet(seen));
+                if thread == self.thread {
+                    self.hand_out(ticket, outcome);
+                } else {
+                    outgoing[thread].push(Letter::Outcome { ticket, outcome });
+                }
+            };
+            self.reader.answer_some(sort).await;
+            let (sender, at) = (self.thread, self.host.now());
+            self.postmarks[sender].set(at);
+            for (inbox, new) in self.inboxes.iter().zip(&mut outgoing).filter(|(_, new)| !new.is_empty()) {
+                inbox.add(|letters| {
+                    letters.push(Letter::Postmark { sender, at });
+                    letters.append(new);
+                });
+            }
+        }
     }
 
     fn running(&self, sender: usize, ticket: usize) -> RefMut<'_, Running> {
@@ -184,7 +270,7 @@ impl<C: Clone + 'static> Post<C> {
     }
 
     /// Reads this thread's inbox for ever.
-    pub async fn deliver(self: Rc<Self>, context: C) {
+    pub async fn deliver(self: Rc<Self>, context: C, server_of: fn(&C) -> Option<Server>) {
         let inbox = &self.inboxes[self.thread];
         let mut letters = Vec::new();
         loop {
@@ -195,13 +281,21 @@ impl<C: Clone + 'static> Post<C> {
                 inbox.wait().await;
                 continue;
             }
+            let mut server = None;
             for letter in letters.drain(..) {
                 match letter {
+                    Letter::Get(get, asker) => {
+                        let connected =
+                            || server_of(&context).expect("a thread is open once it has connected");
+                        self.reader.ask(server.get_or_insert_with(connected), get, asker);
+                    }
+                    Letter::Postmark { sender, at } => self.postmarks[sender].set(at),
                     Letter::Errand(begin) => begin(&self, &context),
                     Letter::Outcome { ticket, outcome } => self.hand_out(ticket, outcome),
                     Letter::CallOff { sender, ticket } => self.call_off(sender, ticket),
                 }
             }
+            drop(server);
             // Looking again after the sockets' turn is cheaper than being woken.
             tokio::task::yield_now().await;
         }

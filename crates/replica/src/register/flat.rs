@@ -160,6 +160,12 @@ impl<'a> Flat<'a> {
         if self.sites[index].is_some() { replica } else { Replica::POSITIONS[(index + 1) % 3] }
     }
 
+    /// When it gives up.
+    #[inline]
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
     /// The slots as they were last read, once all three have been.
     #[inline]
     pub fn slots(&self) -> Option<&[Slot; 3]> {
@@ -206,9 +212,22 @@ impl<'a> Flat<'a> {
     /// Reads the slots. `read` sends one such verb, which must flush: a head is evidence only once it is durable.
     #[inline]
     pub async fn look(&mut self, read: impl Fn(&Link, u64, usize, Flush) -> Ticket) -> Option<()> {
-        let [Some(a), Some(b), Some(c)] = self.sites else { return Box::pin(self.look_and_check()).await };
+        if self.pair.is_some() {
+            return Box::pin(self.look_and_check()).await;
+        }
+        self.hear(&self.ask(read)).await
+    }
+
+    /// The first half of a look at all three.
+    #[inline]
+    pub fn ask(&self, read: impl Fn(&Link, u64, usize, Flush) -> Ticket) -> [Ticket; 3] {
         let ask = |Site { lease, address }: Site| read(lease.reader(), address, SLOT_BYTES, Flush::Yes);
-        let asked = [ask(a), ask(b), ask(c)];
+        [ask(self.site(Replica::A)), ask(self.site(Replica::B)), ask(self.site(Replica::C))]
+    }
+
+    /// The second half, for slots that this call has asked for in this era.
+    #[inline]
+    pub async fn hear(&mut self, asked: &[Ticket; 3]) -> Option<()> {
         // The last to be asked is likely the last to answer, and then one wake-up is enough.
         for replica in Replica::POSITIONS.into_iter().rev() {
             self.answer(replica, &asked[replica as usize]).await?;
@@ -262,15 +281,29 @@ impl<'a> Flat<'a> {
             return Box::pin(self.read_pair()).await;
         }
         self.look(read).await?;
-        let floor = {
-            let (heard, summaries) = self.heard()?;
-            let known = known_committed(self.era, self.bucket, &heard, Default::default, Asker::Call);
-            if let Some((committed, holder)) = known {
-                let (summary, is_at_rest) = (summaries[holder as usize], heard.at_rest().is_some());
-                return Some(Latest { committed, holder, summary, is_at_rest });
-            }
-            heard.under_way().filter(|_| watches && !cut::is_announced(self.era, self.bucket))?
-        };
+        match self.latest() {
+            None if watches => self.watch(read).await,
+            latest => latest,
+        }
+    }
+
+    /// Such a state, if the call's first look shows one.
+    #[inline]
+    pub fn latest(&self) -> Option<Latest> {
+        let (heard, summaries) = self.heard()?;
+        let (committed, holder) =
+            known_committed(self.era, self.bucket, &heard, Default::default, Asker::Call)?;
+        let (summary, is_at_rest) = (summaries[holder as usize], heard.at_rest().is_some());
+        Some(Latest { committed, holder, summary, is_at_rest })
+    }
+
+    /// Such a state, if that look has shown a write under way, and its author soon makes the copies.
+    #[inline]
+    pub async fn watch(
+        &mut self,
+        read: impl Fn(&Link, u64, usize, Flush) -> Ticket + Copy,
+    ) -> Option<Latest> {
+        let floor = self.heard()?.0.under_way().filter(|_| !cut::is_announced(self.era, self.bucket))?;
         let mut idle_looks = 0;
         for _ in 1..LOOKS_MAX {
             self.has_time_to_spare().then_some(())?;

@@ -112,6 +112,12 @@ impl<'a> FlatWrite<'_, 'a> {
         self.next.is_some()
     }
 
+    /// The rank of the next state, if so.
+    #[inline]
+    pub fn next_rank(&self) -> Option<Rank> {
+        self.next
+    }
+
     /// Those whose records are needed before the race: the holder's, and the primary's for its swap.
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {

@@ -1,0 +1,86 @@
+//! Gets that go to their homes as plain data. A home's [`Reader`](client::internal::Reader) declines what is unusual, and the
+//! connection then makes an ordinary call.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::internal::{Found, Seen};
+use client::{Error, Server};
+use fabric::Time;
+
+use super::{Access, Store};
+use crate::resp::reply::Reply;
+use crate::threads::post::{Receipt, TimedOut};
+use crate::worker::Worker;
+
+const TURNS_WITHOUT_MAX: u8 = 64;
+
+/// What a connection remembers of gets that were declined. While its values are large, or a box is out, it seldom tries.
+#[derive(Default)]
+pub struct Declines {
+    /// With the present one.
+    turns_without: Cell<u8>,
+    /// How many that was after the last decline, if no get has been answered since.
+    last_pause: Cell<u8>,
+    time_lost: Cell<Duration>,
+}
+
+impl Declines {
+    pub fn allow_try(&self) -> bool {
+        self.turns_without.get() == 0
+    }
+
+    pub(super) fn begin_turn(&self) {
+        self.turns_without.update(|turns| turns.saturating_sub(1));
+        self.time_lost.take();
+    }
+
+    /// In this turn.
+    pub(super) fn time_lost(&self) -> Duration {
+        self.time_lost.get()
+    }
+
+    fn note(&self, time_lost: Duration) {
+        if self.allow_try() {
+            self.last_pause.update(|turns| (2 * turns).clamp(1, TURNS_WITHOUT_MAX));
+            self.turns_without.set(self.last_pause.get());
+        }
+        self.time_lost.set(time_lost);
+    }
+}
+
+/// The right to ask for gets until one deadline.
+pub struct Gets<'a> {
+    worker: &'a Worker,
+    server: Server,
+    deadline: Time,
+}
+
+impl<'a> Gets<'a> {
+    /// Sends a get at once. Its outcome is for [`Store::take`].
+    #[inline]
+    pub fn ask(&self, key: &[u8]) -> Receipt<'a, Rc<Worker>, Option<Seen>> {
+        self.worker.post.get(self.worker.other_home_of(key, false), &self.server, key, self.deadline)
+    }
+}
+
+impl Store {
+    pub async fn begin_gets(&self) -> Result<Gets<'_>, Reply> {
+        let call = self.begin_call(Access::Read, None).await?;
+        Ok(Gets { worker: &self.worker, server: call.server, deadline: self.worker.now() + call.time_left })
+    }
+
+    /// Charges for what a get has found. `None` if it was declined.
+    pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
+        let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
+            self.declines.note(self.worker.now() - self.turn_began_at.get());
+            return Ok(None);
+        };
+        self.declines.last_pause.set(0);
+        if let Found::Present(item, _) = &seen.found {
+            self.charge(item.value.len())?;
+        }
+        Ok(Some(seen))
+    }
+}
