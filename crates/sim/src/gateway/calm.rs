@@ -8,10 +8,14 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
-const ONE_WAY: Duration = Duration::from_millis(1);
+pub const ONE_WAY: Duration = Duration::from_millis(1);
 pub const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn play(script: impl Script) {
+    play_with(|_| {}, script);
+}
+
+pub fn play_with(adjust: impl Fn(&mut Recipe), script: impl Script) {
     for seed in 0..3 {
         let world = World::new(seed, false);
         let weather = Weather { delay: ONE_WAY, is_steady: true, ..Weather::CALM };
@@ -21,6 +25,7 @@ pub fn play(script: impl Script) {
         (recipe.lease_slots, recipe.scratch_bytes) = (32, 4 * recipe.scratch_bytes);
         (recipe.client.timeout, recipe.client.cache_bytes) = (TIMEOUT, 1 << 20);
         recipe.client.timing.release_after = ms(60_000);
+        adjust(&mut recipe);
         let verdict = run(Pool::new(world, recipe), async move |pool| {
             let scene = Scene::open(pool, 1).await?;
             scene.pool.world.sleep(ms(3000)).await;

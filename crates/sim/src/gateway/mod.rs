@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod blocking;
+mod cached_gets;
 mod calm;
 mod cut_off;
 mod deadlines;
