@@ -1,4 +1,4 @@
-//! A speed-up: values of committed states, by bucket. An entry is used only when a quorum has just shown its rank,
+//! A speed-up: values of committed states, by key. An entry is used only when a quorum has just shown its rank,
 //! and no two states have one rank while a server keeps [its leases](replica::Era::claims). So the cache saves a round trip, and can never make an answer stale.
 //!
 //! A server that shares its keys with many others keeps only what it has met twice. One that is their home keeps all
@@ -23,6 +23,7 @@ const SAMPLE_ONE_IN: u32 = 16;
 const DIGESTS_MAX: usize = 1 << 24;
 
 struct Cached {
+    bucket: Bucket,
     claims: u64,
     rank: Rank,
     hit: Hit,
@@ -39,13 +40,13 @@ pub struct Hit {
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<Bucket, Cached> for BySize {
-    fn weight(&self, _: &Bucket, cached: &Cached) -> u64 {
+impl Weighter<Fingerprint, Cached> for BySize {
+    fn weight(&self, _: &Fingerprint, cached: &Cached) -> u64 {
         (2 * size_of::<Cached>() + cached.hit.value.len()) as u64
     }
 }
 
-type Entries = quick_cache::unsync::Cache<Bucket, Cached, BySize, FixedState>;
+type Entries = quick_cache::unsync::Cache<Fingerprint, Cached, BySize, FixedState>;
 
 pub struct Cache {
     entries: RefCell<Entries>,
@@ -116,10 +117,8 @@ impl Cache {
     pub fn value(&self, era: &Era, bucket: Bucket, rank: Rank, fingerprint: Fingerprint) -> Option<Hit> {
         (self.is_eager.get() || (self.serves(bucket) && self.has_met(bucket, rank))).then_some(())?;
         let entries = self.entries.borrow();
-        let is_wanted = |it: &&Cached| {
-            (it.claims, it.rank) == (era.claims, rank) && it.hit.entry.fingerprint == fingerprint
-        };
-        Some(entries.get(&bucket).filter(is_wanted)?.hit.clone())
+        let is_wanted = |it: &&Cached| (it.claims, it.rank) == (era.claims, rank) && it.bucket == bucket;
+        Some(entries.get(&fingerprint).filter(is_wanted)?.hit.clone())
     }
 
     /// For a state that calls may be answered from, and that has no guard.
@@ -135,7 +134,7 @@ impl Cache {
     ) {
         let known_at = if self.is_eager.get() { context.host.now() } else { Time::MAX };
         let hit = Hit { entry, value, known_at };
-        self.entries.borrow_mut().insert(bucket, Cached { claims: era.claims, rank, hit });
+        self.entries.borrow_mut().insert(entry.fingerprint, Cached { bucket, claims: era.claims, rank, hit });
     }
 
     /// What is worth [remembering](Cache::remember) of `key`, once a state with these `entries` and new `blobs` is committed.

@@ -1,5 +1,6 @@
 //! What a gateway's cache saves, and that it answers only what the boxes have just shown.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
@@ -20,22 +21,22 @@ async fn timed(scene: &Scene, client: &mut Client, commands: &[String]) -> (Vec<
     (replies, (scene.pool.world.now() - began).div_duration_f64(2 * ONE_WAY).round() as u32)
 }
 
-fn for_keys(text: impl Fn(usize) -> String) -> Vec<String> {
-    (0..KEYS).map(text).collect()
-}
-
 /// The fewest round trips that a pipeline of gets takes just after `writer` has set its keys. Now and then upkeep is in the way.
 async fn cost_after_writes(scene: &Scene, writer: usize, options: &str) -> Result<u32, String> {
     let (mut writer, mut reader) = (scene.connect_with(writer, 10_000), scene.connect_with(0, 10_000));
-    let mut fewest = u32::MAX;
+    // To write a key makes its neighbours' cached values useless.
+    let (map, mut buckets) = (scene.pool.map().ok_or("no box shows a map")?, BTreeSet::new());
+    let names = (0..).map(|number| format!("key{number}"));
+    let keys = Vec::from_iter(names.filter(|key| buckets.insert(map.locate(key.as_bytes()).0)).take(KEYS));
+    let (gets, mut fewest) = (Vec::from_iter(keys.iter().map(|key| format!("GET {key}"))), u32::MAX);
     for round in 0..4 {
-        for command in for_keys(|key| format!("SET key{key} {round}.{key}{options}")) {
-            writer.pipeline(&[command]).await;
+        for key in &keys {
+            writer.pipeline(&[format!("SET {key} {key}.{round}{options}")]).await;
         }
         reader.pipeline(&["GET other".into()]).await;
         scene.pool.world.sleep(ms(10)).await;
-        let (replies, trips) = timed(scene, &mut reader, &for_keys(|key| format!("GET key{key}"))).await;
-        if replies != for_keys(|key| format!("{round}.{key}")) {
+        let (replies, trips) = timed(scene, &mut reader, &gets).await;
+        if !replies.iter().cloned().eq(keys.iter().map(|key| format!("{key}.{round}"))) {
             return Err(format!("round {round} reads {replies:?}"));
         }
         fewest = fewest.min(trips);
@@ -43,26 +44,19 @@ async fn cost_after_writes(scene: &Scene, writer: usize, options: &str) -> Resul
     Ok(fewest)
 }
 
-/// A bucket's cached value is that of one key.
-fn with_many_buckets(recipe: &mut Recipe) {
-    recipe.geometry.buckets_per_partition = 256;
-}
-
 #[test]
 fn a_pipeline_reads_what_its_gateway_has_written_in_one_round_trip() {
     for options in ["", " EX 100"] {
-        play_with(with_many_buckets, async move |scene: Scene| {
-            match cost_after_writes(&scene, 0, options).await? {
-                1 => Ok(()),
-                trips => Err(format!("it takes {trips} round trips after SET{options}")),
-            }
+        play(async move |scene: Scene| match cost_after_writes(&scene, 0, options).await? {
+            1 => Ok(()),
+            trips => Err(format!("it takes {trips} round trips after SET{options}")),
         });
     }
 }
 
 #[test]
 fn a_pipeline_reads_what_another_gateway_has_written_in_three() {
-    play_with(with_many_buckets, async |scene: Scene| match cost_after_writes(&scene, 1, "").await? {
+    play(async |scene: Scene| match cost_after_writes(&scene, 1, "").await? {
         3 => Ok(()),
         trips => Err(format!("it takes {trips} round trips")),
     });
