@@ -40,13 +40,14 @@ pub struct Hit {
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<Fingerprint, Cached> for BySize {
-    fn weight(&self, _: &Fingerprint, cached: &Cached) -> u64 {
+impl Weighter<u64, Cached> for BySize {
+    fn weight(&self, _: &u64, cached: &Cached) -> u64 {
         (2 * size_of::<Cached>() + cached.hit.value.len()) as u64
     }
 }
 
-type Entries = quick_cache::unsync::Cache<Fingerprint, Cached, BySize, FixedState>;
+/// By fingerprint.
+type Entries = quick_cache::unsync::Cache<u64, Cached, BySize, FixedState>;
 
 pub struct Cache {
     entries: RefCell<Entries>,
@@ -118,7 +119,7 @@ impl Cache {
         (self.is_eager.get() || (self.serves(bucket) && self.has_met(bucket, rank))).then_some(())?;
         let entries = self.entries.borrow();
         let is_wanted = |it: &&Cached| (it.claims, it.rank) == (era.claims, rank) && it.bucket == bucket;
-        Some(entries.get(&fingerprint).filter(is_wanted)?.hit.clone())
+        Some(entries.get(&fingerprint.0).filter(is_wanted)?.hit.clone())
     }
 
     /// For a state that calls may be answered from, and that has no guard.
@@ -134,7 +135,9 @@ impl Cache {
     ) {
         let known_at = if self.is_eager.get() { context.host.now() } else { Time::MAX };
         let hit = Hit { entry, value, known_at };
-        self.entries.borrow_mut().insert(entry.fingerprint, Cached { bucket, claims: era.claims, rank, hit });
+        self.entries
+            .borrow_mut()
+            .insert(entry.fingerprint.0, Cached { bucket, claims: era.claims, rank, hit });
     }
 
     /// What is worth [remembering](Cache::remember) of `key`, once a state with these `entries` and new `blobs` is committed.

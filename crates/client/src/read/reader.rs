@@ -43,6 +43,8 @@ pub struct Seen {
     timeline: Timeline,
     /// Its state was known to be committed before [`Get::old_before`].
     pub is_old: bool,
+    /// A write of its bucket was under way.
+    pub has_met_write: bool,
 }
 
 impl Seen {
@@ -217,6 +219,7 @@ impl<T> Row<T> {
     async fn go_on(&self, known: Option<(Latest, AtHand)>) -> Option<Seen> {
         let (mut flat, quick) = (self.flat()?, self.quick());
         flat.hear(&self.slots).await?;
+        let has_met_write = known.is_none();
         let (latest, at_hand) = match known {
             Some(known) => known,
             None => {
@@ -227,7 +230,7 @@ impl<T> Row<T> {
             }
         };
         let known_at = if let AtHand::Cached(hit) = &at_hand { hit.known_at } else { Time::MAX };
-        self.seen(quick.finish(&mut flat, &latest, at_hand).await?, known_at)
+        Some(Seen { has_met_write, ..self.seen(quick.finish(&mut flat, &latest, at_hand).await?, known_at)? })
     }
 
     /// `None` if the key may have expired, which takes a write.
@@ -240,6 +243,11 @@ impl<T> Row<T> {
             (!now.has_passed(deadline_ms) && !now.is_disputed(deadline_ms)).then_some(())?;
         }
         context.stats().gets += 1;
-        Some(Seen { found, timeline: self.era.map.timeline, is_old: known_at < self.get.old_before })
+        Some(Seen {
+            found,
+            timeline: self.era.map.timeline,
+            is_old: known_at < self.get.old_before,
+            has_met_write: false,
+        })
     }
 }

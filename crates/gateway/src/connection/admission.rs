@@ -58,13 +58,19 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if !self.pipeline.is_next_for_pool() {
             return true;
         }
-        let (Store { worker, task, .. }, admission) = (&self.session.store, &mut self.admission);
+        let (worker, admission) = (&self.session.store.worker, &mut self.admission);
         let is_out = |key: &Bytes| worker.server().is_some_and(|server| server.is_out_of_reach(key));
         if worker.has_outage.get() && self.pipeline.next_key().is_some_and(is_out) {
             admission.leave();
             admission.has_begun = true;
             return true;
         }
+        self.take_place()
+    }
+
+    /// Returns whether it has one. If not, it has joined those who wait.
+    pub(super) fn take_place(&mut self) -> bool {
+        let (Store { worker, task, .. }, admission) = (&self.session.store, &mut self.admission);
         let has_stayed = self.now >= admission.placed_at + STAY_MAX;
         admission.ticket.take_if(|ticket| has_stayed && ticket.has_place());
         let ticket = admission.ticket.get_or_insert_with(|| {

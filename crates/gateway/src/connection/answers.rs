@@ -7,10 +7,9 @@ use super::Connection;
 use super::feed::Feed;
 use crate::cluster::CLUSTER_DOWN;
 use crate::commands::tracking;
-use crate::execute::pipeline::Done;
 use crate::resp::reply::Reply;
-use crate::stats::activity::Finished;
-use crate::store::session::Muting;
+use crate::stats::activity::{Finished, Label};
+use crate::store::session::{Muting, Session};
 use crate::store::{Access, Store};
 
 pub struct Turn {
@@ -18,6 +17,26 @@ pub struct Turn {
     pub is_last: bool,
     pub may_block: bool,
     pub began_at: Time,
+}
+
+/// Counts a command that has its reply `now`.
+#[inline]
+pub fn record(
+    session: &Session,
+    label: &Label,
+    writes: Option<bool>,
+    reply: &Reply,
+    arrived_at: Time,
+    now: Time,
+) {
+    let Store { worker, task, .. } = &session.store;
+    let (took, client) = (now - arrived_at.max(task.unblocked_at.get()), session.client());
+    worker.recorder.record(
+        &worker.shared.activity,
+        &*worker.host,
+        Finished { label, reply, client, took, now },
+    );
+    worker.meters.record(writes, took, reply);
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
@@ -35,7 +54,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let (mut has_ended, count) = (false, replies.len());
         for reply in replies {
             let done = self.pipeline.finish(reply);
-            self.record(&done);
+            record(&self.session, &done.label, done.writes, &done.reply, done.arrived_at, self.now);
             let access = if done.writes.unwrap_or(turn_wrote) { Access::Write } else { Access::Read };
             let mut reply = self.redirector.reword(done.reply);
             if has_ended {
@@ -59,14 +78,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             tracking::note_writes(&mut self.session, count);
             Feed::of(&self.session).tell_of_stale_keys(&mut self.output);
         }
-    }
-
-    fn record(&self, done: &Done) {
-        let Store { worker, task, .. } = &self.session.store;
-        let (took, client) = (self.now - done.arrived_at.max(task.unblocked_at.get()), self.session.client());
-        let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };
-        worker.recorder.record(&worker.shared.activity, &*worker.host, finished);
-        worker.meters.record(done.writes, took, &done.reply);
     }
 
     /// Whether the client is told of an `error` by the end of its connection instead.

@@ -71,6 +71,20 @@ impl<R: AsyncRead + Unpin> Input<R> {
         self.unparsed_bytes() == 0 && self.parser.is_between_requests()
     }
 
+    /// The unparsed bytes, if a request begins with them.
+    #[inline]
+    pub fn in_place(&self) -> Option<&[u8]> {
+        self.parser.is_between_requests().then(|| &self.buffer[self.start..])
+    }
+
+    /// Takes whole requests off those, so that `left_bytes` are left.
+    pub fn skip_until(&mut self, left_bytes: usize) {
+        let skipped_bytes = self.unparsed_bytes() - left_bytes;
+        (self.start, self.parser) = (self.start + skipped_bytes, Parser::default());
+        self.parsed_bytes += skipped_bytes as u64;
+        self.free_if_parsed();
+    }
+
     /// Grows a buffer that holds part of a request, so that the next read takes no memory that has not been declared.
     pub fn prepare_read(&mut self) {
         if !self.buffer.is_empty() {

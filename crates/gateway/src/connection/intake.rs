@@ -144,6 +144,19 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         Some(Taken { sent: sent?, is_overdue: end <= self.overdue_bytes, came_at })
     }
 
+    /// The bytes of the next commands, if those are still in the input, and none is overdue or to be refused.
+    #[inline]
+    pub fn in_place(&self) -> Option<&[u8]> {
+        let is_next = self.backlog.is_empty() && self.pipe_mark.is_none() && self.latecomers.is_none();
+        self.input.in_place().filter(|_| is_next && self.input.parsed_bytes >= self.overdue_bytes)
+    }
+
+    /// Takes GETs off those, so that `left_bytes` are left.
+    pub fn skip_gets(&mut self, left_bytes: usize) {
+        self.input.skip_until(left_bytes);
+        self.habits.note_get();
+    }
+
     /// Moves every whole command from the input to the backlog, or to the latecomers.
     pub fn shelve(&mut self) {
         while let Some(taken) = self.parse(usize::MAX, true) {

@@ -15,6 +15,7 @@ pub(crate) mod intake;
 mod memory;
 pub(crate) mod output;
 mod pause;
+mod plain;
 mod rights;
 
 use std::future::poll_fn;
@@ -34,6 +35,7 @@ use self::input::{Input, PARSE_BYTES_MAX};
 use self::intake::{Intake, Replies, SOCKETS_BYTES_MAX, Taken};
 use self::output::{Output, WRITE_BYTES};
 use self::pause::REFILL_TIME;
+use self::plain::Lead;
 use crate::cluster::Redirector;
 use crate::commands::Request;
 use crate::execute::pipeline::{Pipeline, TOO_FAR_AHEAD};
@@ -81,6 +83,7 @@ struct Connection<R, W> {
     admission: Admission,
     /// What the commands that are being refused by count are told, unless they have found no room.
     refusal: Option<Reply>,
+    lead: Lead,
 }
 
 pub async fn serve(
@@ -115,6 +118,7 @@ pub async fn serve(
         stop: None,
         admission: Admission::after(waited_at_door),
         refusal: None,
+        lead: Lead::default(),
         session,
     };
     let (worker, caller) = (connection.session.store.worker.clone(), connection.session.store.caller.clone());
@@ -157,6 +161,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             if self.turn_due_at().is_some_and(|due_at| self.now >= due_at) {
                 self.refuse_rest(TOO_SLOW);
             }
+            if self.pipeline.is_empty() && self.is_plain_get_next() && self.plain_turn().await? {
+                continue;
+            }
             let is_memory_ample = self.session.store.worker.budget.is_ample();
             let unsent_bytes_max = if is_memory_ample { UNSENT_BYTES_MAX } else { SHORT_UNSENT_BYTES_MAX };
             let may_parse = self.session.login.is_none() || self.review_rights().await?;
@@ -178,23 +185,31 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(())
     }
 
-    /// Moves requests into the pipeline. Returns whether it stopped only because it had done enough for one step.
-    fn parse(&mut self, is_memory_ample: bool) -> bool {
-        let was_empty = self.pipeline.is_empty();
-        let is_between_pipelines = was_empty && !self.output.is_pending();
+    /// Comes before commands are taken from the input.
+    fn begin_commands(&mut self) {
+        let is_between_pipelines = self.pipeline.is_empty() && !self.output.is_pending();
         if is_between_pipelines {
             self.written_at = self.now;
         }
         if let Some(cluster) = &self.session.shared().cluster {
             self.redirector.follow(cluster, self.now, is_between_pipelines);
         }
+    }
+
+    /// Moves requests into the pipeline. Returns whether it stopped only because it had done enough for one step.
+    fn parse(&mut self, is_memory_ample: bool) -> bool {
+        let was_empty = self.pipeline.is_empty();
+        self.begin_commands();
         let has_more_than_a_step = self.intake.input.unparsed_bytes() > PARSE_BYTES_MAX;
         let step_end = self.intake.input.parsed_bytes + PARSE_BYTES_MAX as u64;
         let authenticated = self.session.authenticated;
         // The next request may be AUTH, which changes the limits for the one after it.
         let parses_ahead = authenticated && self.would_pass_gate();
         while self.pipeline.free_places(is_memory_ample) > 0
-            && (self.pipeline.is_empty() || (parses_ahead && !self.pipeline.holds_next(&self.session)))
+            && (self.pipeline.is_empty()
+                || (parses_ahead
+                    && !self.pipeline.holds_next(&self.session)
+                    && !self.leaves_next_to_plain_turn()))
         {
             let limit_bytes = step_end.saturating_sub(self.intake.input.parsed_bytes) as usize;
             let Some(Taken { sent, is_overdue, came_at }) = self.intake.next(limit_bytes, authenticated)
@@ -202,6 +217,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 break;
             };
             let request = sent.and_then(Request::new);
+            self.lead.note(request.as_ref().is_ok_and(|it| it.command.name == "get"));
             let request = match request {
                 Ok(request) if authenticated => {
                     self.pipeline.admit(&self.session, request).and_then(|it| self.route(it))
@@ -291,8 +307,13 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         };
         let began_at = std::mem::replace(&mut self.now, worker.now());
         self.session.store.caller.wait().note_reply(self.now);
-        self.waited_for_room = Duration::ZERO;
         self.answer(replies, Turn { is_last, may_block, began_at });
+        self.end_turn().await
+    }
+
+    /// Comes once a turn's replies are in the output.
+    async fn end_turn(&mut self) -> io::Result<()> {
+        self.waited_for_room = Duration::ZERO;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {

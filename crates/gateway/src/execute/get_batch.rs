@@ -1,65 +1,75 @@
 //! Runs neighbouring GETs of one connection at once, so that they still take effect in their order.
 //!
-//! All are sent together. A get that finds a value which was committed before that instant takes effect then. The first
-//! that may have found a newer one takes effect after those, and is the last of its batch. The rest run again.
+//! The gets of a **pass** are sent together. One that finds a value which was committed before that instant takes effect
+//! then. The first that may have found a newer one takes effect after those, and the rest go into the next pass.
 //!
-//! Two things show that a value is that old. Its home had cached it before it last wrote to this thread. Or an earlier run
-//! of the same get has found it, and left that as its [watermark](super::read_batch). So cached keys take one run, and
-//! others two, of which the second finds them cached.
+//! Two things show that a value is that old. Its home had cached it before it last wrote to this thread. Or the same get
+//! has found it in an earlier pass. So cached keys take one pass, and others two, of which the second finds them cached.
 
 use std::future::poll_fn;
 use std::task::Poll;
 
+use client::internal::Watermark;
 use futures::FutureExt;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use crate::execute::read_batch::Read;
 use crate::resp::reply::Reply;
 use crate::store::Store;
+use crate::store::quick_gets::Gets;
 
-#[derive(Default)]
-pub struct Outcome {
-    /// To some of the first gets. There is none if the first needs another way.
-    pub replies: Vec<Reply>,
-    /// It ended early at a key that keeps changing.
-    pub has_met_change: bool,
-}
+/// Among keys that change, a pass goes this many times as far as the last has got.
+const REACH: usize = 4;
 
-pub async fn run(store: &Store, reads: &[Read<'_>]) -> Outcome {
-    let gets = match store.begin_gets().await {
-        Ok(gets) => gets,
-        Err(error) => return Outcome { replies: vec![error], ..Outcome::default() },
-    };
-    let mut asked: SmallVec<[_; 4]> = reads.iter().map(|read| gets.ask(&read.request.words[1])).collect();
-    let mut outcome = Outcome { replies: Vec::with_capacity(reads.len()), ..Outcome::default() };
-    let (mut bytes_left, mut is_in_order) = (store.turn_reply_bytes_max(), true);
-    for (place, (read, receipt)) in reads.iter().zip(&mut asked).enumerate() {
-        // The thread's other connections wait for the memory of one that is evicted.
-        let answer = poll_fn(|task| {
-            if store.account.is_evicted() { Poll::Ready(None) } else { receipt.poll_unpin(task).map(Some) }
-        });
-        let Some(answer) = answer.await else { break };
-        if !is_in_order {
-            let Ok(Some(seen)) = answer else { break };
-            read.watermark.set(Some(seen.sight().into()));
-            continue;
-        }
-        let reply = match store.take(answer) {
-            Ok(None) => break,
-            // A get that failed saw nothing, so it fits in anywhere.
-            Err(error) => error,
-            Ok(Some(seen)) => {
-                let watermark = read.watermark.get();
-                is_in_order = seen.is_old || watermark.is_some_and(|it| it.covers(seen.sight()));
-                outcome.has_met_change = !is_in_order && watermark.is_some() && place + 1 < reads.len();
-                seen.found.item().into()
+/// Adds the replies to some of the first gets of `keys`. There is none if the first needs another way.
+pub async fn run(store: &Store, gets: Gets<'_>, keys: &[&[u8]], replies: &mut Vec<Reply>) {
+    let hot_keys = &store.worker.hot_keys;
+    let mut found_before: SmallVec<[Option<Watermark>; 4]> = smallvec![None; keys.len() - 1];
+    let (mut bytes_left, mut reach) = (store.turn_reply_bytes_max(), keys.len());
+    while replies.len() < keys.len() && (replies.is_empty() || !store.is_turn_long()) {
+        let (start, rest) = (replies.len(), &keys[replies.len()..keys.len().min(replies.len() + reach)]);
+        // A key that is written all the time would end the pass anyway.
+        let count = 1 + rest[..rest.len() - 1].iter().take_while(|key| !hot_keys.note_read(key)).count();
+        let mut asked: SmallVec<[_; 4]> = rest[..count].iter().map(|key| gets.ask(key)).collect();
+        let mut is_in_order = true;
+        for (place, receipt) in (start..).zip(&mut asked) {
+            // The thread's other connections wait for the memory of one that is evicted.
+            let outcome = poll_fn(|task| {
+                if store.account.is_evicted() {
+                    Poll::Ready(None)
+                } else {
+                    receipt.poll_unpin(task).map(Some)
+                }
+            });
+            let Some(outcome) = outcome.await else { return };
+            // No get waits for the last.
+            let before = found_before.get_mut(place);
+            if !is_in_order {
+                let (Ok(Some(seen)), Some(before)) = (outcome, before) else { break };
+                *before = Some(seen.sight().into());
+                continue;
             }
-        };
-        bytes_left = bytes_left.saturating_sub(reply.footprint_bytes());
-        outcome.replies.push(reply);
-        if bytes_left == 0 {
-            break;
+            let reply = match store.take(outcome) {
+                Ok(None) => return,
+                // A get that failed saw nothing, so it fits in anywhere.
+                Err(error) => error,
+                Ok(Some(seen)) => {
+                    let before = before.and_then(|before| *before);
+                    is_in_order = seen.is_old || before.is_some_and(|it| it.covers(seen.sight()));
+                    if !is_in_order && (before.is_some() || seen.has_met_write) {
+                        hot_keys.note_change(keys[place]);
+                        reach = reach.min(REACH * (place + 1 - start));
+                    }
+                    seen.found.item().into()
+                }
+            };
+            bytes_left = bytes_left.saturating_sub(reply.footprint_bytes());
+            replies.push(reply);
+            if bytes_left == 0 {
+                return;
+            }
+        }
+        if is_in_order {
+            reach = reach.max(REACH * count);
         }
     }
-    outcome
 }

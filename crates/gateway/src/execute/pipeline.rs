@@ -164,6 +164,10 @@ impl Pipeline {
         self.waiting.is_empty()
     }
 
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_open()
+    }
+
     pub fn has_one_command(&self) -> bool {
         self.waiting.len() == 1
     }
@@ -366,7 +370,7 @@ impl Pipeline {
             Box::pin(self.prepare(session)).await;
         }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
-        self.window = self.window.min(THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN);
+        self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
         let goes_to_pool = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
         let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
@@ -547,15 +551,16 @@ impl Pipeline {
 
     /// `None` if a fold of `foldable` commands does more, or the first command needs another way.
     async fn get_batch(&mut self, store: &Store, foldable: usize) -> Option<Vec<Reply>> {
-        let gets: SmallVec<[_; WINDOW_START]> = self.leading_gets(store).collect();
-        let count = gets.len();
+        let keys: SmallVec<[_; 8]> = self.leading_gets(store).map(|it| &it.request.words[1][..]).collect();
+        let (count, mut replies) = (keys.len(), Vec::new());
         (count > foldable || (count, foldable) == (1, 1)).then_some(())?;
-        let get_batch::Outcome { replies, has_met_change } = get_batch::run(store, &gets).await;
-        drop(gets);
+        match store.begin_gets().await {
+            Ok(gets) => get_batch::run(store, gets, &keys, &mut replies).await,
+            Err(error) => replies.push(error),
+        }
+        drop(keys);
         self.waiting.drain(..replies.len());
-        if has_met_change {
-            self.window = self.window.min(4 * replies.len()).max(WINDOW_MIN);
-        } else if count == self.window && replies.len() + 1 >= count {
+        if replies.len() == self.window {
             self.widen(&replies);
         }
         Some(replies).filter(|replies| !replies.is_empty())
@@ -618,6 +623,11 @@ impl Pipeline {
         let fitting = replies.len() * TURN_BYTES / replies.iter().map(Reply::footprint_bytes).sum::<usize>();
         self.window = fitting.min(2 * self.window).clamp(WINDOW_MIN, COMMANDS_MAX);
     }
+}
+
+/// How many commands a turn may have in flight, beside the thread's other pipelines that are `busy`.
+pub fn window_beside(busy: &Rc<()>) -> usize {
+    (THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN)
 }
 
 fn bytes_of(request: &Result<Request, Reply>) -> usize {

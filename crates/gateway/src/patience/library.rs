@@ -109,6 +109,11 @@ impl Habits {
         }
     }
 
+    /// The same for a GET.
+    pub fn note_get(&mut self) {
+        (self.is_scanning, self.has_ended_pipe) = (false, false);
+    }
+
     fn times_all_replies(&self) -> bool {
         matches!(self.library, Library::Unnamed | Library::Other | Library::GoRedis)
             && !self.asks_for_patience

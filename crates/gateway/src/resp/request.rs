@@ -198,6 +198,22 @@ impl Parser {
     }
 }
 
+/// If `input` begins with a whole GET as clients send it: its key, and what follows. [`Parser`] would find the same.
+#[inline]
+pub fn plain_get(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let Some(rest) = input.strip_prefix(b"*2\r\n$3\r\n") else {
+        let line = input.strip_prefix(b"GET ")?;
+        let is_bare = |byte: &&u8| byte.is_ascii_graphic() && !matches!(byte, b'"' | b'\'');
+        let (key, rest) = line.split_at(line.iter().take(client::KEY_BYTES_MAX).take_while(is_bare).count());
+        return Some((key, rest.strip_prefix(b"\r\n")?)).filter(|_| !key.is_empty());
+    };
+    let rest = rest.strip_prefix(b"GET\r\n").or_else(|| rest.strip_prefix(b"get\r\n"))?;
+    let (length, rest) = header(rest.starts_with(b"$").then_some(rest)?, Malformed::Length).ok()??;
+    let (key, rest) =
+        rest.split_at_checked(usize::try_from(length).ok().filter(|&it| it <= client::KEY_BYTES_MAX)?)?;
+    Some((key, rest.strip_prefix(b"\r\n")?))
+}
+
 /// A copy, because a word that is kept must not pin the connection's whole buffer. The commonest need none.
 #[inline]
 fn owned(word: &[u8]) -> Bytes {
@@ -366,5 +382,28 @@ mod tests {
         let refusal = |mut input: &[u8]| Parser::default().next(&mut input, false).unwrap_err();
         assert_eq!(refusal(b"*11\r\n"), Malformed::StrangerCount);
         assert_eq!(refusal(b"*2\r\n$20000\r\n"), Malformed::StrangerLength);
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_plain_get_is_what_the_parser_finds(
+        key in "[a-b\"' \r\n]{0,4}",
+        is_inline: bool,
+        damage in proptest::option::of((0..30usize, "[-+0-9$*\r\n ]?")),
+    ) {
+        let (length, is_damaged) = (key.len(), damage.is_some());
+        let array = format!("*2\r\n$3\r\nGET\r\n${length}\r\n{key}\r\nX");
+        let mut text = if is_inline { format!("GET {key}\r\nX") } else { array };
+        if let Some((place, other)) = damage {
+            text.replace_range(place % text.len()..=place % text.len(), &other);
+        }
+        let (found, mut rest) = (plain_get(text.as_bytes()), text.as_bytes());
+        proptest::prop_assert!(found.is_some() || is_inline || is_damaged);
+        if let Some((key, after)) = found {
+            let Ok(Some(Parsed::Words(words))) = Parser::default().next(&mut rest, true) else { panic!("{text:?}") };
+            proptest::prop_assert!(words == [&b"GET"[..], key] && rest == after);
+        }
     }
 }

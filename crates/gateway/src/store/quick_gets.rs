@@ -41,12 +41,12 @@ impl Declines {
         self.time_lost.get()
     }
 
-    fn note(&self, time_lost: Duration) {
+    /// The rest of this turn, and the next, make ordinary calls.
+    pub fn note(&self) {
         if self.allow_try() {
-            self.last_pause.update(|turns| (2 * turns).clamp(1, TURNS_WITHOUT_MAX));
+            self.last_pause.update(|turns| (2 * turns).clamp(2, TURNS_WITHOUT_MAX));
             self.turns_without.set(self.last_pause.get());
         }
-        self.time_lost.set(time_lost);
     }
 }
 
@@ -71,10 +71,20 @@ impl Store {
         Ok(Gets { worker: &self.worker, server: call.server, deadline: self.worker.now() + call.time_left })
     }
 
+    /// The same for a turn that has begun just `now`, and that is not overdue.
+    pub fn gets_on(&self, server: Server, now: Time) -> Gets<'_> {
+        Gets {
+            worker: &self.worker,
+            server,
+            deadline: (now + self.worker.timeout).saturating_sub(self.time_spent()),
+        }
+    }
+
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
-            self.declines.note(self.worker.now() - self.turn_began_at.get());
+            self.declines.note();
+            self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
             return Ok(None);
         };
         self.declines.last_pause.set(0);
