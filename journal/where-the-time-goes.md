@@ -58,7 +58,7 @@ A run is void if a machine's preload was not done when the sale began. With unif
   So the tunnels are probably full, though no profile of them was taken. Skew does not seem to be the bound: the one run with uniform keys was slower.
 - **Servers that do little talk mostly about something else.** With 1 in flight a call needs 2.7 exchanges, and costs 8 to 13. The rest is about 200,000 a second, or 20 for each pair of a server and a box. Which periodic reads those are was not counted.
 - **Cluster clients are furthest from the limit, and they wait.** Half of all cores are idle, no gateway uses 2 of its 8 cores, and the slowest 1% take 30 to 190 times the typical read. All machines end nearly together, which suggests one shared queue.
-  The gateway of the hottest keys is the suspect, and that is not traced. 882a5aae did 167 thousand in one run afterwards, with 7,681 failed calls. Its other three runs were void.
+  It is [the connection to the gateway of the hottest keys](gets-through-a-gateway.md#the-cluster-clients-p99-of-seconds). 882a5aae did 167 thousand in one run afterwards, with 7,681 failed calls. Its other three runs were void.
 - **The mark is missed, for calls failed with no fault.** In the library's worse run the longest wait of all 24 machines ended with an increment, so the hot counters are the suspect. The failed calls were not traced.
 - **The preload takes about three to six times Valkey's,** and writes three copies.
 

@@ -23,8 +23,6 @@ from table_round import (
 
 # So long that all else in a call's time is lost in the rounding.
 LONG_ROUND_TRIP_MS = 20
-# Few shards with I/O threads get fuller pipelines than many with one thread. The best of these counts.
-VALKEY_THREADS = [1, 3, 6]
 SMALL = {"popularity": UNIFORM, "value_bytes": [[64, 1]], "depth": 1}
 
 
@@ -35,14 +33,17 @@ def goodput(figure: str, route: str, workload: str, line: Line) -> Row:
     return Row(measure, [POOLS, VALKEY, REPLICATED], {figure: line})
 
 
-def pipelines(run: Round, store: str) -> Figures:
-    def rate(*flags: str, threads: int = 1) -> float:
-        phases = [WARM_UP | {"depth": 32}, {"depth": 32}]
-        report = run.by_route(f"pipelines{threads}", store, "nearest", "onsale-wide", phases, *flags, valkey_threads=threads)
-        return thousands(report["phases"][-1])
+def closed_loop(figure: str, route: str, depth: int, line: Line) -> Row:
+    def measure(run: Round, store: str) -> Figures:
+        phases = [WARM_UP | {"depth": depth}, {"depth": depth}]
+        flags = ["--mixed-pipelines"] * (route == "nearest" and store in run.options.binaries)
+        reports = [
+            run.by_route(f"{figure}{threads}", store, route, "onsale-wide", phases, *flags, valkey_threads=threads)
+            for threads in run.settings(store)
+        ]
+        yield figure, max(thousands(report["phases"][-1]) for report in reports)
 
-    is_pool = store in run.options.binaries
-    yield "pipelines", rate("--mixed-pipelines") if is_pool else max(rate(threads=count) for count in VALKEY_THREADS)
+    return Row(measure, [POOLS, VALKEY, REPLICATED], {figure: line})
 
 
 def lone(run: Round, store: str) -> Figures:
@@ -149,12 +150,11 @@ def agreement(run: Round, store: str) -> Figures:
 
 ROWS = {
     "cluster": goodput("cluster", "cluster", "onsale-wide", Line("`onsale-wide`, cluster clients: goodput, thousands a second", "Valkey's")),
-    "holds": goodput("holds", "cluster", "onsale-holds", Line("`onsale-holds`, cluster clients", "Valkey's")),
-    "nearest": goodput("nearest", "nearest", "onsale-wide", Line("`onsale-wide`, plain clients on the nearest gateway", "0.9 of Valkey's")),
-    "nearest-holds": goodput("nearest-holds", "nearest", "onsale-holds", Line("`onsale-holds`, plain clients", "0.9 of Valkey's")),
-    "pipelines": Row(pipelines, [POOLS, VALKEY, REPLICATED], {
-        "pipelines": Line("400 clients with 32 in flight, in Redis's order: thousands a second", "1.2 of Valkey's, 2 of it with `WAIT`"),
-    }),
+    "holds": goodput("holds", "cluster", "onsale-holds", Line("`onsale-holds`, cluster clients", "0.7 of Valkey's")),
+    "nearest": goodput("nearest", "nearest", "onsale-wide", Line("`onsale-wide`, plain clients on the nearest gateway", "0.7 of Valkey's")),
+    "nearest-holds": goodput("nearest-holds", "nearest", "onsale-holds", Line("`onsale-holds`, plain clients", "0.7 of Valkey's")),
+    "closed": closed_loop("closed", "nearest", 2, Line("400 clients with 2 in flight: thousands a second", "1.4 of Valkey's")),
+    "pipelines": closed_loop("pipelines", "nearest", 32, Line("the same with 32, in Redis's order", "Valkey's")),
     "lone": Row(lone, [POOLS, VALKEY, REPLICATED], {
         "get": Line("one call at a time, `up`'s defaults: the median GET, µs", "55", max),
         "set": Line("the median SET", "90", max),

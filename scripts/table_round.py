@@ -24,6 +24,8 @@ POOLS = "pools"
 UNIFORM, ONE_KEY = {"kind": "uniform"}, {"kind": "hotspot", "keys": 1, "share": 1.0}
 WARM_UP = {"seconds": 1}
 ZONE_ROUND_TRIP_MS = 1
+# Few shards with I/O threads get fuller pipelines than many with one thread.
+VALKEY_THREADS = [1, 4]
 
 Json = dict[str, Any]
 Figures = Iterator[tuple[str, float]]
@@ -138,11 +140,19 @@ class Round:
         with self.target(store, route, valkey_threads) as flags:
             return self.bench(f"{name}-{route}", store, workload, phases, *flags, *more, program=program, **changes)
 
+    def settings(self, store: str) -> list[int]:
+        """The threads of a shard to try. The best counts. A pool has only its defaults."""
+        return [1] if store in self.options.binaries else VALKEY_THREADS
+
     def search(self, store: str, route: str, workload: str = "onsale-wide") -> Json:
         """A warm-up, and then the search for goodput. Valkey has only cluster clients."""
         route = route if store in self.options.binaries else "cluster"
         if (key := (store, route, workload)) not in self.searches:
-            self.searches[key] = self.by_route(workload, store, route, workload, [WARM_UP, {}], "--goodput")
+            reports = [
+                self.by_route(f"{workload}{threads}", store, route, workload, [WARM_UP, {}], "--goodput", valkey_threads=threads)
+                for threads in self.settings(store)
+            ]
+            self.searches[key] = max(reports, key=lambda report: float(report["goodput"]))
         return self.searches[key]
 
     def at_share_of_goodput(
