@@ -22,6 +22,7 @@ use crate::intents::meet::Errand;
 use crate::intents::submit;
 use crate::into_bytes::IntoBytes;
 use crate::read::get;
+use crate::read::getter::{Get, Getter};
 use crate::read::watermark::{self, Glance, Recency};
 use crate::recall::Recall;
 use crate::scan::census::{self, Census};
@@ -234,6 +235,12 @@ impl Server {
     /// The latest value, or `None` if the key is absent or has expired. It never ends as [`Error::Unknown`].
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Item>, Error> {
         Ok(self.find(key.as_ref()).await?.item())
+    }
+
+    /// Begins a get, whose outcome `getter` will tell to `caller`.
+    #[doc(hidden)]
+    pub fn ask<T: Copy + 'static>(&self, getter: &Getter<T>, get: Get, caller: T) {
+        getter.ask(&self.shared, get, caller);
     }
 
     /// What a watermark is asked to cover, for what this server has `found`.

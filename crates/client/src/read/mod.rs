@@ -2,9 +2,9 @@
 
 pub(crate) mod cache;
 pub(crate) mod get;
+pub(crate) mod getter;
 pub(crate) mod known_heads;
 pub(crate) mod large_reads;
 pub(crate) mod quick_get;
-pub(crate) mod reader;
 pub(crate) mod same_reads;
 pub(crate) mod watermark;

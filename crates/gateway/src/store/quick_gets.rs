@@ -1,4 +1,4 @@
-//! Gets that go to their homes as plain data. A home's [`Reader`](client::internal::Reader) declines what is unusual, and the
+//! Gets that go to their homes as plain data. A home's [`Getter`](client::internal::Getter) declines what is unusual, and the
 //! connection then makes an ordinary call.
 
 use std::cell::Cell;

@@ -3,7 +3,7 @@
 //! A thread sends an **errand**, a closure, to another's inbox. That thread runs it, and sends its result back the
 //! same way. Nothing else is shared: each result is handed to its waiting task by the thread that owns the task.
 //!
-//! Most calls are gets. Those travel as plain data, and the home's [`Reader`] answers many at once.
+//! Most calls are gets. Those travel as plain data, and the home's [`Getter`] answers many at once.
 //!
 //! The queues need no limit of their own. Each errand has a command that waits for it, and those are limited.
 
@@ -18,7 +18,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use client::Server;
-use client::internal::{Get, Reader, Seen};
+use client::internal::{Get, Getter, Seen};
 use fabric::{Host, Time};
 use slab::Slab;
 
@@ -143,7 +143,7 @@ pub struct Post<C> {
     sent: RefCell<Slab<Sent>>,
     /// By sender and ticket.
     running: RefCell<Vec<Vec<Running>>>,
-    reader: Rc<Reader<Asker>>,
+    getter: Rc<Getter<Asker>>,
     /// By thread: a time that its clock is known to have shown.
     postmarks: Box<[Cell<Time>]>,
 }
@@ -155,8 +155,8 @@ impl<C: Clone + 'static> Post<C> {
     pub fn new(host: Rc<dyn Host>, thread: usize, inboxes: Arc<[Inbox<C>]>) -> Rc<Post<C>> {
         let running = RefCell::new(inboxes.iter().map(|_| Vec::new()).collect());
         let postmarks = inboxes.iter().map(|_| Cell::default()).collect();
-        let (sent, reader) = Default::default();
-        Rc::new(Post { host, thread, inboxes, sent, running, reader, postmarks })
+        let (sent, getter) = Default::default();
+        Rc::new(Post { host, thread, inboxes, sent, running, getter, postmarks })
     }
 
     /// Whether `thread` is another one, and takes errands.
@@ -199,7 +199,7 @@ impl<C: Clone + 'static> Post<C> {
         Receipt { post: self, thread, ticket: Some(ticket), calls_off: false, unpack }
     }
 
-    /// Has the [`Reader`] of `home` try a get, or else that of this thread, which has the `server`.
+    /// Has the [`Getter`] of `home` try a get, or else that of this thread, which has the `server`.
     #[inline]
     pub fn get(
         &self,
@@ -214,7 +214,7 @@ impl<C: Clone + 'static> Post<C> {
         let get = Get { key: key.into(), deadline, old_before: self.postmarks[thread].get() };
         match home {
             Some(home) => self.inboxes[home].push(Letter::Get(get, asker)),
-            None => self.reader.ask(server, get, asker),
+            None => server.ask(&self.getter, get, asker),
         }
         let unpack = |outcome| match outcome {
             Outcome::OfGet(seen) => seen,
@@ -235,7 +235,7 @@ impl<C: Clone + 'static> Post<C> {
                     outgoing[thread].push(Letter::Outcome { ticket, outcome });
                 }
             };
-            self.reader.answer_some(sort).await;
+            self.getter.answer_some(sort).await;
             let (sender, at) = (self.thread, self.host.now());
             self.postmarks[sender].set(at);
             for (inbox, new) in self.inboxes.iter().zip(&mut outgoing).filter(|(_, new)| !new.is_empty()) {
@@ -287,7 +287,7 @@ impl<C: Clone + 'static> Post<C> {
                     Letter::Get(get, asker) => {
                         let connected =
                             || server_of(&context).expect("a thread is open once it has connected");
-                        self.reader.ask(server.get_or_insert_with(connected), get, asker);
+                        server.get_or_insert_with(connected).ask(&self.getter, get, asker);
                     }
                     Letter::Postmark { sender, at } => self.postmarks[sender].set(at),
                     Letter::Errand(begin) => begin(&self, &context),

@@ -18,7 +18,6 @@ use replica::Era;
 use replica::register::{Flat, Latest};
 use smallvec::SmallVec;
 
-use crate::api::server::Server;
 use crate::read::quick_get::{AtHand, QuickGet};
 use crate::shared::{Admitted, Shared};
 use crate::types::{Found, KEY_BYTES_MAX, Sight};
@@ -32,13 +31,13 @@ pub struct Get {
     pub key: SmallVec<[u8; 48]>,
     /// It is declined after this.
     pub deadline: Time,
-    /// See [`Seen::is_old`]. This is by the clock of the reader's own server.
+    /// See [`Seen::is_old`]. This is by the clock of the getter's own server.
     pub old_before: Time,
 }
 
 /// The answer to a [`Get`].
 pub struct Seen {
-    /// As from [`Server::find`].
+    /// As from [`Server::find`](crate::Server::find).
     pub found: Found,
     timeline: Timeline,
     /// Its state was known to be committed before [`Get::old_before`].
@@ -48,7 +47,7 @@ pub struct Seen {
 }
 
 impl Seen {
-    /// As from [`Server::sight`].
+    /// As from [`Server::sight`](crate::Server::sight).
     pub fn sight(&self) -> Sight {
         self.found.sight(self.timeline)
     }
@@ -68,19 +67,19 @@ struct Row<T> {
 }
 
 /// Makes gets for callers that are each named by a `T`.
-pub struct Reader<T> {
+pub struct Getter<T> {
     /// The gets of one lane wait for the same boxes, and so are answered in order.
     lanes: RefCell<Vec<VecDeque<Row<T>>>>,
     lane_of: RefCell<HashMap<[BoxId; 3], usize, FixedState>>,
-    /// Outcomes that have come about elsewhere than in [`Reader::answer_some`].
+    /// Outcomes that have come about elsewhere than in [`Getter::answer_some`].
     outcomes: RefCell<Vec<(T, Option<Seen>)>>,
     waker: Cell<Option<Waker>>,
 }
 
-impl<T> Default for Reader<T> {
-    fn default() -> Reader<T> {
+impl<T> Default for Getter<T> {
+    fn default() -> Getter<T> {
         let (lanes, lane_of, outcomes, waker) = Default::default();
-        Reader { lanes, lane_of, outcomes, waker }
+        Getter { lanes, lane_of, outcomes, waker }
     }
 }
 
@@ -91,10 +90,9 @@ enum Looked {
     GoesOn(Option<(Latest, AtHand)>),
 }
 
-impl<T: Copy + 'static> Reader<T> {
-    /// Begins a get on `server`.
-    pub fn ask(&self, server: &Server, get: Get, caller: T) {
-        if self.send_look(&server.shared, get, caller).is_none() {
+impl<T: Copy + 'static> Getter<T> {
+    pub(crate) fn ask(&self, shared: &Rc<Shared>, get: Get, caller: T) {
+        if self.send_look(shared, get, caller).is_none() {
             self.end(caller, None);
         }
     }
@@ -162,8 +160,8 @@ impl<T: Copy + 'static> Reader<T> {
     }
 
     fn spawn(self: &Rc<Self>, row: Row<T>, known: Option<(Latest, AtHand)>) {
-        let (reader, host) = (self.clone(), row.server.0.context().host.clone());
-        host.spawn(Box::pin(async move { reader.end(row.caller, row.go_on(known).await) }));
+        let (getter, host) = (self.clone(), row.server.0.context().host.clone());
+        host.spawn(Box::pin(async move { getter.end(row.caller, row.go_on(known).await) }));
     }
 }
 
