@@ -58,7 +58,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             && session.mailbox().is_none()
             && session.muting == Muting::Nothing
             && !self.pipeline.is_in_transaction()
-            && worker.shared.order == Order::Strict
+            && worker.shared.order != Order::Key
             && worker.budget.is_ample()
             && !worker.has_outage.get()
     }
