@@ -21,6 +21,7 @@ use crate::intents::crew::{Crew, Job, Report};
 use crate::intents::meet::Errand;
 use crate::into_bytes::IntoBytes;
 use crate::read::get;
+use crate::read::getter::{Get, Getter};
 use crate::read::watermark::{self, Glance, Recency};
 use crate::recall::Recall;
 use crate::scan::census::{self, Census};
@@ -155,6 +156,13 @@ impl Server {
         Server { keeps_dropped_writes: false, ..self }
     }
 
+    /// From now on this server and its clones cache all that they read and write. For the home of its keys.
+    #[doc(hidden)]
+    pub fn caching_eagerly(self) -> Server {
+        self.shared.cache.become_eager();
+        self
+    }
+
     /// The same server, but its gets save a copy: a value may be a slice of the buffer that the reply came in,
     /// and keep all 512 KiB of that alive. For callers that drop each value at once.
     // That gain was not measured apart, and no journal entry covers it. Off, as a value that is kept would hold the
@@ -215,6 +223,12 @@ impl Server {
     /// The latest value, or `None` if the key is absent or has expired. It never ends as [`Error::Unknown`].
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Item>, Error> {
         Ok(self.find(key.as_ref()).await?.item())
+    }
+
+    /// Begins a get, whose outcome `getter` will tell to `caller`.
+    #[doc(hidden)]
+    pub fn ask<T: Copy + 'static>(&self, getter: &Getter<T>, get: Get, caller: T) {
+        getter.ask(&self.shared, get, caller);
     }
 
     /// What a watermark is asked to cover, for what this server has `found`.
@@ -302,6 +316,28 @@ impl Server {
             Outcome::StoredIf(version) => Ok(version),
             outcome => unreachable!("a put has come to {outcome:?}"),
         }
+    }
+
+    /// Stores a value if the key holds the string `expected`. Returns whether it did, or `None` if it holds another kind.
+    #[doc(hidden)]
+    pub async fn put_if_equal(
+        &self,
+        key: Bytes,
+        value: Bytes,
+        expiry: Expiry,
+        expected: Bytes,
+    ) -> Result<Option<bool>, Error> {
+        self.change_key(key.clone(), Needs::Values, move |update| {
+            update.kind(&key).is_none_or(|kind| kind == ValueKind::STRING).then_some(())?;
+            let is_equal = update.value_bytes(&key) == expected.len()
+                && update.get(&key).is_some_and(|held| held.value == expected);
+            if is_equal {
+                let expires_at_ms = update.deadline_ms(expiry);
+                update.put_until(&key, value.clone(), expires_at_ms);
+            }
+            Some(is_equal)
+        })
+        .await
     }
 
     /// Removes a key. Returns whether it was present.

@@ -2,6 +2,7 @@
 
 pub(crate) mod cache;
 pub(crate) mod get;
+pub(crate) mod getter;
 pub(crate) mod known_heads;
 pub(crate) mod large_reads;
 pub(crate) mod quick_get;

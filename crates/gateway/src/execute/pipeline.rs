@@ -6,6 +6,7 @@
 //!
 //! - A **fold**: neighbouring commands on one tag run in order inside one update.
 //! - A **read batch**: neighbouring reads run at once, and [`read_batch`] proves that they took effect in order.
+//!   A [`get_batch`] does the same for plain GETs, mostly in one round trip.
 //! - A [`write_batch`]: a long run of writes on many tags, which commit together.
 //! - Neighbouring PUBLISHes, whose messages travel together.
 //! - A [`script_batch`].
@@ -31,7 +32,7 @@ use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
 use crate::execute::write_batch::{self, Pace};
-use crate::execute::{dispatch, functions, script_batch};
+use crate::execute::{dispatch, functions, get_batch, script_batch};
 use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
 use crate::resp::reply::Reply;
@@ -161,6 +162,10 @@ impl Pipeline {
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_open()
     }
 
     pub fn has_one_command(&self) -> bool {
@@ -365,7 +370,7 @@ impl Pipeline {
             Box::pin(self.prepare(session)).await;
         }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
-        self.window = self.window.min(THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN);
+        self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
         let goes_to_pool = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
         let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
@@ -407,8 +412,10 @@ impl Pipeline {
             let on_tag = |waiting: &&Waiting| waiting.tag() == self.waiting[0].tag();
             let foldable = 1 + self.candidates(FOLD_MAX).skip(1).take_while(on_tag).count();
             let reads = self.candidates(self.calls_max.min(foldable + 1)).map_while(Waiting::as_read).count();
-            if reads > foldable {
-                self.read_batch(&session.store).await
+            if let Some(replies) = self.get_batch(&session.store, foldable).await {
+                replies
+            } else if reads > foldable {
+                Box::pin(self.read_batch(&session.store)).await
             } else {
                 self.fold(&session.store, foldable).await
             }
@@ -501,6 +508,12 @@ impl Pipeline {
         if self.calls_max < write_batch::WRITES_MIN { 0 } else { count.min(self.calls_max) }
     }
 
+    /// Those of the leading reads that are for a [`get_batch`].
+    fn leading_gets(&self, store: &Store) -> impl Iterator<Item = Read<'_>> {
+        let count = if store.declines.allow_try() { self.calls_max } else { 0 };
+        self.candidates(count).map_while(Waiting::as_read).take_while(|it| it.request.command.name == "get")
+    }
+
     /// How many of the first commands can share a [`script_batch`].
     fn leading_scripts(&self) -> usize {
         let requests = || self.candidates(script_batch::SCRIPTS_MAX).map_while(|it| it.request.as_ref().ok());
@@ -524,10 +537,33 @@ impl Pipeline {
         let requests = Vec::from_iter(self.take(count));
         let replies = {
             let fold = pin!(execute::folded(store, &requests, store.turn_reply_bytes_max()));
-            read_batch::prepare(store, &self.leading_reads(), fold).await
+            // GETs have their own way to keep their order.
+            let reads = if self.leading_gets(store).next().is_some() {
+                SmallVec::new()
+            } else {
+                self.leading_reads()
+            };
+            read_batch::prepare(store, &reads, fold).await
         };
         self.put_back(requests, replies.len());
         replies
+    }
+
+    /// `None` if a fold of `foldable` commands does more, or the first command needs another way.
+    async fn get_batch(&mut self, store: &Store, foldable: usize) -> Option<Vec<Reply>> {
+        let keys: SmallVec<[_; 8]> = self.leading_gets(store).map(|it| &it.request.words[1][..]).collect();
+        let (count, mut replies) = (keys.len(), Vec::new());
+        (count > foldable || (count, foldable) == (1, 1)).then_some(())?;
+        match store.begin_gets().await {
+            Ok(gets) => get_batch::run(store, gets, &keys, &mut replies).await,
+            Err(error) => replies.push(error),
+        }
+        drop(keys);
+        self.waiting.drain(..replies.len());
+        if replies.len() == self.window {
+            self.widen(&replies);
+        }
+        Some(replies).filter(|replies| !replies.is_empty())
     }
 
     async fn read_batch(&mut self, store: &Store) -> Vec<Reply> {
@@ -587,6 +623,11 @@ impl Pipeline {
         let fitting = replies.len() * TURN_BYTES / replies.iter().map(Reply::footprint_bytes).sum::<usize>();
         self.window = fitting.min(2 * self.window).clamp(WINDOW_MIN, COMMANDS_MAX);
     }
+}
+
+/// How many commands a turn may have in flight, beside the thread's other pipelines that are `busy`.
+pub fn window_beside(busy: &Rc<()>) -> usize {
+    (THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN)
 }
 
 fn bytes_of(request: &Result<Request, Reply>) -> usize {
