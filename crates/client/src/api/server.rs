@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fabric::{ConnectError, Host, Time};
 use futures::StreamExt;
 use futures::future::LocalBoxFuture;
-use layout::{Bucket, Version};
+use layout::{Bucket, ValueKind, Version};
 use replica::board::Tenant;
 use replica::{Node, Stats};
 
@@ -19,6 +19,7 @@ use crate::expiry::{Expiry, from_stamp};
 use crate::export::{self, ExportError};
 use crate::intents::crew::{Crew, Job, Report};
 use crate::intents::meet::Errand;
+use crate::intents::submit;
 use crate::into_bytes::IntoBytes;
 use crate::read::get;
 use crate::read::getter::{Get, Getter};
@@ -594,6 +595,18 @@ impl Server {
         self.to_its_end(async move |server| {
             let terms = server.terms(order.needs());
             posts::write(&server.shared, key, order, terms).await
+        })
+        .await
+    }
+
+    async fn change_key<T: 'static>(
+        &self,
+        key: Bytes,
+        needs: Needs,
+        change: impl FnMut(&mut Update) -> T + 'static,
+    ) -> Result<T, Error> {
+        self.to_its_end(async move |server| {
+            submit::run(&server.shared, [key], server.terms(needs), change).await
         })
         .await
     }
