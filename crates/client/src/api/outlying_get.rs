@@ -10,7 +10,7 @@ use crate::intents::meet::Errand;
 use crate::read::get::never_full;
 use crate::types::Found;
 use crate::update::MOVED;
-use crate::write::once::check_key;
+use crate::write::naming::check_key;
 
 impl Server {
     /// A get that also tells from which state it answers.

@@ -35,9 +35,8 @@ use crate::update::{BLOCKED, Needs, Update, VALUE_TOO_LARGE};
 use crate::write::call::Origin;
 use crate::write::dropped::{self, Lasting};
 use crate::write::once::Terms;
-use crate::write::posts;
 use crate::write::posts::order::{Order, Outcome, delete_if};
-use crate::{collections, scan};
+use crate::{collections, poster, scan};
 
 const MULTI_GET_IN_FLIGHT_MAX: usize = 256;
 /// A longer timeout is cut to this, so that no sum of times can overflow.
@@ -296,7 +295,7 @@ impl Server {
     pub async fn load(&self, key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> bool {
         let (shared, may_try) = (
             &self.shared,
-            self.recall.is_none() && self.curfew.is_none() && crate::write::once::check_key(&key).is_ok(),
+            self.recall.is_none() && self.curfew.is_none() && crate::write::naming::check_key(&key).is_ok(),
         );
         may_try
             && crate::write::load::add(shared, layout::Blob { key, value }, expires_at_ms, self.deadline())
@@ -355,7 +354,7 @@ impl Server {
     async fn remove(&self, key: Bytes, condition: Condition) -> Result<bool, Error> {
         let terms = self.terms(Needs::Versions);
         if let Outcome::Held(has_held) =
-            posts::write(&self.shared, key.clone(), Order::Delete(condition), terms).await?
+            poster::write(&self.shared, key.clone(), Order::Delete(condition), terms).await?
         {
             return Ok(has_held);
         }
@@ -594,7 +593,7 @@ impl Server {
     async fn order(&self, key: Bytes, order: Order) -> Result<Outcome, Error> {
         self.to_its_end(async move |server| {
             let terms = server.terms(order.needs());
-            posts::write(&server.shared, key, order, terms).await
+            poster::write(&server.shared, key, order, terms).await
         })
         .await
     }

@@ -14,7 +14,7 @@ use crate::intents::meet::{Errand, calls_at_once};
 use crate::types::{CALL_KEYS_MAX, UPDATE_KEYS_MAX};
 use crate::update::large_tags::Naming;
 use crate::update::{Needs, Update};
-use crate::write::once::check_key;
+use crate::write::naming::check_key;
 
 impl Errand<'_> {
     /// Learns which keys have left, of the tags of `names`.

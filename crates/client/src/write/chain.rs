@@ -16,7 +16,7 @@ use futures::channel::oneshot;
 use replica::{Claims, Legacy, Step};
 
 use crate::shared::Shared;
-use crate::write::posts::round::Round;
+use crate::write::serve::round::Round;
 
 /// What a batch leaves to the next.
 pub struct Handover {

@@ -23,7 +23,7 @@ struct Hot {
     log_until: Time,
     /// The sign that it has last seen up, and until when that is news.
     served: Option<(Served, Time)>,
-    /// How many of its [rounds](crate::write::posts::round) go on.
+    /// How many of its [rounds](crate::write::serve::round) go on.
     rounds: u32,
     rivals_until: Time,
 }

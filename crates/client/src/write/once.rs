@@ -1,30 +1,18 @@
 //! One call in its bucket's queue, from start to end. If it meets an intent, that is for its caller to deal with.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use layout::{Bucket, Map};
 
 use crate::error::Error;
 use crate::shared::Shared;
-use crate::types::KEY_BYTES_MAX;
-use crate::update::large_tags::Naming;
-use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs, PARTED, Update};
+use crate::update::{BLOCKED, CROWDED, Change, Keys, MOVED, Needs, Update};
 use crate::write;
 pub use crate::write::call::Terms;
-use crate::write::call::{Call, Origin, Trail};
+use crate::write::call::{Call, Trail};
+use crate::write::naming::name;
 use crate::write::quick_write::{self, QuickWrite};
-
-type Untied = Rc<RefCell<Change>>;
-
-pub fn check_key(key: &[u8]) -> Result<(), Error> {
-    if key.len() > KEY_BYTES_MAX {
-        Err(Error::Invalid("the key is longer than 1 KiB; hash it first"))
-    } else {
-        Ok(())
-    }
-}
 
 /// A call that an intent has kept from running, or whose key has left. It has changed nothing.
 pub struct Blocked {
@@ -85,39 +73,6 @@ pub async fn once(
     })
 }
 
-/// The bucket of `keys`, and the names that they have there. If that takes a `change` of its own, it also returns the caller's.
-#[inline]
-pub fn name(
-    shared: &Shared,
-    map: &Map,
-    keys: impl IntoIterator<Item = Bytes>,
-    origin: Origin,
-    change: &mut Change,
-) -> Result<(Bucket, Keys, Option<Untied>), Error> {
-    let mut bucket = None;
-    let mut named = Keys::new();
-    for key in keys {
-        check_key(map.geometry.outlying_key(&key).unwrap_or(&key))?;
-        let (located, fingerprint) = map.locate(&key);
-        if bucket.replace(located).is_some_and(|other| other != located) {
-            return Err(PARTED);
-        }
-        named.push((key, fingerprint));
-    }
-    let mut untied = None;
-    if !shared.large_tags.is_empty()
-        && !matches!(origin, Origin::Get | Origin::Transaction | Origin::Spread)
-        && let [(name, fingerprint)] = &mut named[..]
-    {
-        *name = map.geometry.key_of(std::mem::take(name));
-        let naming = shared.large_tags.rename(map, std::slice::from_mut(name));
-        untied = naming.map(|naming| tie(change, naming));
-        *fingerprint = map.geometry.fingerprint(name);
-        bucket = Some(map.locate(name).0);
-    }
-    Ok((bucket.expect("a call has a key"), named, untied))
-}
-
 fn unless_blocked(
     outcome: Result<(), Error>,
     keys: &Keys,
@@ -130,18 +85,6 @@ fn unless_blocked(
         }
         outcome => outcome.map(|()| None),
     }
-}
-
-/// Has `change` [go by](Update::go_by) a `naming`. Returns it as it was.
-fn tie(change: &mut Change, naming: Rc<Naming>) -> Untied {
-    let untied = Rc::new(RefCell::new(std::mem::replace(change, Box::new(|_| ()))));
-    let (inner, naming) = (untied.clone(), Some(naming));
-    *change = Box::new(move |update| {
-        if update.go_by(&naming) {
-            inner.borrow_mut()(update);
-        }
-    });
-    untied
 }
 
 /// Makes a [`Change`] of a closure that returns something. The second closure gives what its last run returned.

@@ -4,94 +4,17 @@
 //! losing leaves itself on a box as a [post](protocol::post), and whoever makes the bucket's next state applies all that
 //! lie there. Its wait then does not grow with the crowd. Who that is has no bearing on safety, and any server may stop at any moment.
 //!
-//! - [`order`]: the writes that can be posted, as data.
-//! - [`outbox`]: those of this server that wait for a letter. Alike ones go as one order.
-//! - [`lane`]: this server's room on one box.
-//! - [`poster`]: posting a letter, and learning its fate.
-//! - [`round`]: serving posts for as long as they come, under a [`sign`] that tells others to post.
-//! - [`mail`]: reading other servers' letters into a batch.
-//! - [`posted`]: running a post in a state, and keeping the log.
+//! Here is what both sides share. The sides are [`poster`](crate::poster) and [`serve`](super::serve).
 //!
 //! Of a crowd of puts only a few are posted. Those [absorb](super::absorb) the rest, whose values need not travel.
 
 pub(crate) mod lane;
-pub(crate) mod mail;
 pub(crate) mod order;
 pub(crate) mod outbox;
 pub(crate) mod posted;
-pub(crate) mod poster;
-pub(crate) mod round;
 pub(crate) mod sign;
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use bytes::Bytes;
-
-use self::order::{Order, Outcome};
 use crate::error::Error;
-use crate::intents::submit;
-use crate::recall::Recall;
-use crate::shared::Shared;
-use crate::update::{Needs, Update};
-use crate::write::call::{Origin, Terms};
 
 /// A call has stopped racing, and has changed nothing. No caller sees this.
 pub(crate) const TO_BE_POSTED: Error = Error::Invalid("the write is to be posted");
-/// A write that has been posted this often in vain races to its end.
-const POSTS_MAX: u32 = 8;
-
-/// Carries out `order`: by a race, or by a post if the bucket is contended.
-pub async fn write(
-    shared: &Rc<Shared>,
-    key: Bytes,
-    order: Order,
-    terms: Terms<'_>,
-) -> Result<Outcome, Error> {
-    // A post may be applied for a while after its caller has given up. An increment then replaces no newer value.
-    let is_add = matches!(order, Order::Add { .. });
-    let may_post = terms.recall.is_none() || is_add;
-    let mut posts_left = if may_post { POSTS_MAX } else { 0 };
-    // Other writes may need no post after a look.
-    let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
-    loop {
-        if races {
-            let origin = match order {
-                _ if posts_left == 0 => Origin::Write,
-                Order::Put { .. } => Origin::Put,
-                _ => Origin::Postable,
-            };
-            match race(shared, &key, &order, Terms { origin, ..terms }).await {
-                Err(TO_BE_POSTED) => {}
-                outcome => return outcome,
-            }
-        }
-        let fits = |lease| lane::could_take(lease, key.len() + order.value().len());
-        if !shared.node.era().leases().map(|lease| &**lease).all(fits) {
-            (races, posts_left) = (true, 0);
-            continue;
-        }
-        if !terms.recall.is_none_or(Recall::may_send) {
-            return Err(Error::Unavailable);
-        }
-        if let Some(outcome) =
-            Box::pin(poster::post(shared, &key, order.clone(), terms.deadline, terms.recall)).await
-        {
-            return outcome;
-        }
-        terms.recall.into_iter().for_each(Recall::note_in_vain);
-        (races, posts_left) = (true, posts_left - 1);
-    }
-}
-
-async fn race(shared: &Rc<Shared>, key: &Bytes, order: &Order, terms: Terms<'_>) -> Result<Outcome, Error> {
-    // A put without a condition may be absorbed, and then never runs.
-    let outcome = (terms.needs != Needs::Nothing).then(|| Rc::new(Cell::new(Outcome::Declined)));
-    let (order, named, last_run) = (order.clone(), key.clone(), outcome.clone());
-    let change = move |update: &mut Update| {
-        let outcome = order.run(update, &named);
-        last_run.iter().for_each(|last_run| last_run.set(outcome));
-    };
-    submit::submit(shared, [key.clone()], terms, None, Box::new(change)).await?;
-    Ok(outcome.map_or(Outcome::Stored, |it| it.get()))
-}

@@ -6,10 +6,10 @@ use layout::{Bucket, Sign, State};
 use replica::{ClaimWord, Step};
 
 use super::mail::Board;
-use super::sign::{AGE_S_MAX, Raised};
 use crate::shared::Shared;
 use crate::update::{Keys, Needs};
 use crate::write::call::{Batch, Call, Origin};
+use crate::write::posts::sign::{AGE_S_MAX, Raised};
 
 /// Those who have seen its sign post within about this many round trips.
 const SPARE_LOOKS: u32 = 3;

@@ -19,16 +19,16 @@ use protocol::ReplicaSet;
 use protocol::post::{Standing, WINDOW};
 use replica::{Retry, Route, Signal};
 
-use super::TO_BE_POSTED;
-use super::lane::{self, Envelope};
-use super::order::{Order, Outcome};
-use super::outbox::{Fate, Group, Waiting};
-use super::posted::Posted;
-use super::sign::{Glance, Served};
 use crate::error::Error;
 use crate::recall::{self, Recall};
 use crate::shared::Shared;
 use crate::write;
+use crate::write::posts::TO_BE_POSTED;
+use crate::write::posts::lane::{self, Envelope};
+use crate::write::posts::order::{Order, Outcome};
+use crate::write::posts::outbox::{Fate, Group, Waiting};
+use crate::write::posts::sign::{Glance, Served};
+use crate::write::serve::calls;
 
 /// No other server can [look](recall::look) whether a post's callers have given up. So such a post lapses this long after its
 /// poster's look, or after so many round trips if that is later. The poster then looks again.
@@ -272,7 +272,7 @@ impl<'a> Posting<'a> {
         let (shared, fate, mut withdraws) = (self.shared, &self.fates[place], false);
         while fate.get().is_none() {
             let slot = self.place.route.lease.pass.slot;
-            let call = Posted::own(shared, &self.letter, place, slot, withdraws, deadline);
+            let call = calls::own(shared, &self.letter, place, slot, withdraws, deadline);
             let posted = call.posted.clone().expect("it is a post");
             posted.insists.set(self.insists());
             shared.enforce_deadline(call.clone());

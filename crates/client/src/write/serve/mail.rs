@@ -9,11 +9,11 @@ use protocol::post::{Receipt, Standing};
 use protocol::{Heard, Rank, Read, Replica};
 use replica::{Lease, Step};
 
-use super::lane::office;
-use super::posted::Posted;
+use super::calls;
 use crate::shared::Shared;
 use crate::update::CALLS_PER_STEP_MAX;
 use crate::write::call::Batch;
+use crate::write::posts::lane::office;
 
 /// It takes a round trip to ask for thanks alone. That pays once so many receipts could go.
 const CLOSED_RECEIPTS_MAX: usize = 48;
@@ -118,9 +118,9 @@ impl Mail {
             let is_due = |&place: &usize| {
                 letter.post(place).standing(base.rank.seq, Some(&posts.log)) == Standing::Due
             };
-            let call = |place| Posted::read(shared, &letter, place, *slot, (&lease, *address));
-            let calls = (0..letter.orders.len()).filter(is_due).filter_map(call);
-            due.extend(calls.map(|call| (letter.first.after, call)));
+            let call = |place| calls::read(shared, &letter, place, *slot, (&lease, *address));
+            let own = (0..letter.orders.len()).filter(is_due).filter_map(call);
+            due.extend(own.map(|call| (letter.first.after, call)));
         }
         due.sort_by_key(|&(after, _)| after);
         batch.extend(

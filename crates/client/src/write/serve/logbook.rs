@@ -1,0 +1,91 @@
+//! Running posts in a state, and keeping its log. [`protocol::post`] decides.
+
+use layout::{PostLog, Slip, State};
+use protocol::post::{Log, Receipt, Standing};
+use replica::Step;
+
+use crate::shared::Shared;
+use crate::update::{Change, Update};
+use crate::write::call::{Call, Origin};
+use crate::write::posts::order::Outcome;
+
+/// A receipt that is not acknowledged stays for so many states, whatever a clock says.
+const KEPT_STATES_MIN: u64 = 64;
+
+/// The log of a batch's next state.
+pub struct Logbook {
+    posts: Option<Box<PostLog>>,
+    /// That of the base.
+    seq: u64,
+    /// Some call needs that state, be it only for its log.
+    pub has_changed: bool,
+}
+
+impl Logbook {
+    #[inline]
+    pub fn new(step: &Step, base: &State, acknowledged: &[(u64, u32)]) -> Logbook {
+        let (context, seq) = (step.context(), base.rank.seq);
+        let mut posts = base.posts.clone();
+        if let Some(PostLog { log, .. }) = posts.as_deref_mut() {
+            log.drop_acknowledged(seq, |it| acknowledged.binary_search(&(it.pen, it.number)).is_ok());
+            let (now_s, kept_s) = (context.unix_s() as u8, context.timing.history_lifetime.as_secs() + 1);
+            let age_s = |it: &Receipt<Slip>| now_s.wrapping_sub(it.body.second).cast_signed().unsigned_abs();
+            log.forget(|it| seq > it.seq + KEPT_STATES_MIN && u64::from(age_s(it)) > kept_s.min(100));
+        }
+        Logbook { posts, seq, has_changed: false }
+    }
+
+    /// Runs a call that stands for a post, if that is due. Returns whether the call needs the next state.
+    pub fn run(
+        &mut self,
+        step: &Step,
+        base: &State,
+        update: &mut Update,
+        call: &Call,
+        change: &mut Change,
+    ) -> bool {
+        let (posted, context) = (call.posted.as_ref().expect("it is a post"), step.context());
+        posted.note_outcome(Outcome::Declined);
+        call.grows.set(false);
+        if posted.is_decided_in(step, base) {
+            return false;
+        }
+        // To run it now would take a guard.
+        if call.origin == Origin::Mail
+            && call.needs.minds_deadlines()
+            && update.has_new_deadline(call.keys[0].1)
+        {
+            return false;
+        }
+        let receipts_max = PostLog::receipts_max(step.geometry());
+        let is_due = posted.judge(step, self.seq, self.posts.as_deref()) == Standing::Due;
+        if let Some(posts) =
+            self.posts.as_mut().filter(|it| is_due && it.log.has_room(posted.post, receipts_max))
+        {
+            let runs = !posted.is_withdrawn() && !context.clock.now().has_passed(Some(posted.deadline_ms));
+            if runs && call.note_run(update, change).is_err() {
+                posted.note_outcome(Outcome::Declined);
+            }
+            posts.used_at_s = context.unix_s();
+            let outcome = posted.outcome().to_layout();
+            let slip = Slip { outcome, slot: posted.slot as u16, second: posts.used_at_s as u8 };
+            posts.log.serve(self.seq, posted.post, slip);
+            posted.note_served(slip, self.seq + 1);
+        } else if call.origin == Origin::Mail {
+            return false;
+        }
+        // If its author cannot have a receipt yet, a state at least moves its window on.
+        self.has_changed = true;
+        true
+    }
+
+    /// The next state's log. It lets servers post if one `is_wished` for.
+    #[inline]
+    pub fn close(mut self, shared: &Shared, is_wished: bool) -> Option<Box<PostLog>> {
+        if is_wished {
+            let log = self.posts.take().map_or_else(|| Log::open(self.seq), |posts| posts.log);
+            self.posts = Some(Box::new(PostLog { log, used_at_s: shared.context().unix_s() }));
+        }
+        self.posts.filter(|posts| !replica::register::is_spent(shared.context(), posts))
+    }
+}
