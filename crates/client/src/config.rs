@@ -29,8 +29,8 @@ pub struct Config {
     pub node_cache: NodeCache,
     /// Calls beyond this many in flight are refused at once, as [`Error::Busy`](crate::Error::Busy).
     pub calls_max: usize,
-    /// Once an increment, a delete or a new deadline has lost this many races, or a put two more, the writes of its bucket
-    /// are left on a box, and one server makes them all.
+    /// Once an increment has lost this many races, the writes of its bucket are left on a box, and one server makes them all.
+    /// In a pool of some fifty servers or more, that goes for other plain writes too.
     pub combine_after_races: u32,
     /// How long the server waits for boxes and for space. Each time is taken as at least 10 µs, and at most a day.
     pub timing: Timing,

@@ -207,6 +207,7 @@ impl<'a> Posting<'a> {
         };
         host.timeout(deadline.saturating_sub(host.now()), select(pin!(self.watch(&alarm)), pin!(inquiry)))
             .await;
+        self.shared.outbox.slowness.update(|last| (last * 7 / 8).max(host.now() - self.sent_at));
         self.fates.iter().map(|it| it.get().unwrap_or(Some(Err(Error::Unknown)))).collect()
     }
 

@@ -414,7 +414,7 @@ async fn attempt(
         latest.ask_for_commit(step);
     }
     let cuts = Cuts::of(step);
-    rivals.glance_again(shared, step, latest.rank());
+    rivals.glance_again(shared, step, batch, latest.rank());
     let (base, acknowledged) = base(shared, step, batch, &latest, &cuts, mail).await?;
     if batch.is_empty() {
         return Ok(Attempt::Ran(Ran::WithoutWriting));

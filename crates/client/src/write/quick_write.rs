@@ -160,8 +160,11 @@ impl<'a> QuickWrite<'a> {
         let (mut has_log, mut wait) =
             (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
         known.take_if(|_| has_log);
-        for _ in 0..LOOKS_MAX {
-            let glance = known.is_none().then(|| Glance::ask(flat.lease(flat.meeting_place()), bucket));
+        for look in 0..LOOKS_MAX {
+            // Where calls are many, a verb for each costs more than a second look for a few.
+            let glances =
+                may_post && known.is_none() && (look > 0 || listens || has_log || !shared.is_busy());
+            let glance = glances.then(|| Glance::ask(flat.lease(flat.meeting_place()), bucket));
             // For a time to live, any check of the clock will do that is sent after its call began.
             let check = shared.counts_lifetimes.asks().then(|| flat.ask_clock(Replica::A));
             let (claims, heads) = (listens.then(|| flat.ask_claims()), flat.heads());

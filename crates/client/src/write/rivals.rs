@@ -10,7 +10,7 @@ use std::time::Duration;
 use fabric::Time;
 use layout::State;
 use protocol::{Heard, Rank};
-use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
+use replica::{Claim, ClaimWord, Claims, Fault, Lease, Retry, Step, register};
 
 use crate::shared::Shared;
 use crate::update::Needs;
@@ -29,6 +29,8 @@ const CLAIM_ROUND_TRIPS: u32 = 8;
 const POST_ROUND_TRIPS: u32 = 12;
 /// A put loses so many more races than other writes, before it wishes for posts.
 const PUT_RACES: u32 = 2;
+/// Among few servers only increments wish for posts, and writes that have lost so many.
+const STARVING_RACES: u32 = 8;
 /// The share of other writes that look for a claim.
 pub const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
@@ -140,7 +142,7 @@ impl Rivals {
             || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
         let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        let glance = Glance::of(step);
+        let glance = batch.iter().any(can_post).then(|| Glance::of(step)).flatten();
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
         if let Some(glance) = glance {
@@ -179,13 +181,11 @@ impl Rivals {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
-            // A put needs no win once it is absorbed.
-            let races_min = |call: &Call| {
-                shared.combine_after_races + if call.origin == Origin::Put { PUT_RACES } else { 0 }
-            };
-            let wishes = batch.iter().any(|call| call.races.get() >= races_min(call) && goes(call));
-            let place = wishes.then(|| step.meeting_place()).flatten();
-            place.inspect(|(_, route)| glance.wish(&route.lease, context, bucket, floor));
+            let place = step.meeting_place().map(|(_, route)| &route.lease);
+            let wishes =
+                |lease: &&Rc<Lease>| batch.iter().any(|call| goes(call) && wants_posts(shared, lease, call));
+            let wishes =
+                place.filter(wishes).inspect(|lease| glance.wish(lease, context, bucket, floor)).is_some();
             self.is_log_wished = wishes || glance.shows_wish(context, bucket, floor);
             return Ok(());
         };
@@ -206,9 +206,11 @@ impl Rivals {
     }
 
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
-    pub fn glance_again(&mut self, shared: &Shared, step: &Step, base: Rank) {
+    pub fn glance_again(&mut self, shared: &Shared, step: &Step, batch: &Batch, base: Rank) {
         let has_log = step.holder(base).is_ok_and(|(_, summary)| summary.read_record);
-        self.last_glance = (has_log && !shared.hot.serves(step.bucket)).then(|| Glance::of(step)).flatten();
+        self.last_glance = (has_log && batch.iter().any(can_post) && !shared.hot.serves(step.bucket))
+            .then(|| Glance::of(step))
+            .flatten();
     }
 
     /// An error if to win would only rob such a server of its round.
@@ -262,6 +264,18 @@ impl Rivals {
 /// The servers that have posted writes have lost their races before that, so such a batch has a head start.
 fn has_posts(batch: &Batch) -> bool {
     batch.iter().any(|call| call.posted.is_some())
+}
+
+/// Whether a call has lost enough to wish for a log.
+fn wants_posts(shared: &Shared, lease: &Rc<Lease>, call: &Call) -> bool {
+    let (races, is_increment) = (call.races.get(), call.needs == Needs::Values);
+    let is_starving = || races >= STARVING_RACES && shared.host().now() - call.began > shared.timeout / 16;
+    races >= shared.combine_after_races
+        && (is_increment
+            || is_starving()
+            || (shared.outbox.company.is_large(shared.host(), lease)
+                // A put needs no win once it is absorbed.
+                && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))
 }
 
 fn can_post(call: &Rc<Call>) -> bool {

@@ -48,7 +48,13 @@ proptest! {
     #[test]
     fn a_header_that_is_cut_short_says_how_long_it_is(header in samples::header()) {
         let (bytes, least) = (encode(&header, 1), Header::default().state.header_bytes());
-        for cut in least..bytes.len() {
+        // A log of posts begins with its count.
+        let counted = least + if header.state.posts.is_some() { 2 } else { 0 };
+        for cut in least..counted {
+            let parsed = Header::parse(&GEOMETRY, BUCKET, 1, &bytes[..cut]);
+            prop_assert!(matches!(parsed, Parsed::Longer(length) if (counted..=bytes.len()).contains(&length)));
+        }
+        for cut in counted..bytes.len() {
             let parsed = Header::parse(&GEOMETRY, BUCKET, 1, &bytes[..cut]);
             prop_assert!(matches!(parsed, Parsed::Longer(length) if length == bytes.len()));
         }

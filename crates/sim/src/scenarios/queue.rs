@@ -312,7 +312,7 @@ fn no_increment_ends_unknown_for_one_box() {
     });
 }
 
-/// A combiner that waited for a sweep would outlast the patience of those who have posted.
+/// A post that waited for a sweep could not be refused in time.
 #[test]
 fn no_increment_ends_unknown_for_want_of_room() {
     count_until_full(false);
@@ -342,16 +342,20 @@ fn count_until_full(for_good: bool) {
         if for_good {
             kill_all(pool, Role::Mender);
         }
+        let end = pool.world.now() + ms(20_000);
         let count = async |node: &Rc<crate::pool::Node>| {
             let server = node.caller().expect("the server has connected").server;
-            loop {
-                if let Err(error) = server.increment("sold", 1, 0..=i64::MAX).await {
-                    return error;
-                }
+            // A mender that stands in makes room again and again, each time too late.
+            while for_good || pool.world.now() < end {
+                server.increment("sold", 1, 0..=i64::MAX).await?;
             }
+            Ok(())
         };
         let ends = join_all(nodes.iter().map(count)).await;
-        require(!ends.contains(&Error::Unknown), &format!("nothing has failed, yet calls ended as {ends:?}"))
+        require(
+            !ends.contains(&Err(Error::Unknown)),
+            &format!("nothing has failed, yet calls ended as {ends:?}"),
+        )
     });
 }
 

@@ -8,6 +8,7 @@
 //!
 //! Of a crowd of puts only a few are posted. Those [absorb](super::absorb) the rest, whose values need not travel.
 
+pub(crate) mod company;
 pub(crate) mod lane;
 pub(crate) mod order;
 pub(crate) mod outbox;

@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
 use futures::channel::oneshot;
 use layout::{Bucket, Letter};
 
+use super::company::Company;
 use super::lane::Lanes;
 use super::order::{Order, Outcome};
 use crate::error::Error;
@@ -21,6 +23,9 @@ pub struct Outbox {
     /// Each queue has a task that empties it, and then removes it.
     pub waiting: RefCell<BTreeMap<Bucket, VecDeque<Waiting>>>,
     pub lanes: Lanes,
+    pub company: Company,
+    /// The longest that a letter has lately waited for its fate.
+    pub slowness: Cell<Duration>,
     /// The server makes no more states for the sake of others' posts alone.
     pub closing: Cell<bool>,
 }
