@@ -90,6 +90,9 @@ pub struct Crowd {
     /// What each sorted set begins with. With any, segments are as large as a real box's, and so are the nodes of a tree.
     #[arg(long, default_value_t = 0)]
     pub members: u64,
+    /// A log of posts has room for only 64 receipts, however many servers there are.
+    #[arg(long)]
+    pub small_log: bool,
     #[arg(long, default_value_t = 3)]
     pub boxes: usize,
     /// How long calls are begun for, in round trips.
@@ -177,7 +180,7 @@ impl Crowd {
         let (segments, segment_bytes) = match (self.members, servers) {
             (1.., _) => (384 + servers * 4, 128 << 10),
             // A log of posts takes at most half of a segment, and this one may have a receipt for each server.
-            (0, 64..) => (256 + servers * 6, 32 << 10),
+            (0, 64..) if !self.small_log => (256 + servers * 6, 32 << 10),
             (0, _) => (2048 + servers * 16, 4096),
         };
         Recipe {
@@ -479,6 +482,14 @@ mod tests {
     fn no_server_stalls_when_a_counter_suddenly_gets_hot() {
         let fortunes = gather("--servers 300 --round-trips 300");
         assert!(fortunes.wait(Act::Increment, 1.0) < 100.0, "{fortunes}");
+    }
+
+    #[test]
+    fn a_crowd_that_outgrows_its_log_leaves_no_increment_unknown() {
+        gather("--servers 300 --round-trips 300 --small-log");
+        let flags = "crowd --servers 150 --round-trips 400 --round-trip-us 7000 --small-log";
+        let fortunes = Crowd::parse_from(flags.split(' ')).gather().unwrap();
+        assert!(fortunes.failures.iter().all(|&(_, error)| error != Error::Unknown), "{fortunes}");
     }
 
     /// A call takes five or six round trips, so a turn for each server takes about 1,700.

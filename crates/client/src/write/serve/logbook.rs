@@ -71,10 +71,10 @@ impl Logbook {
             let slip = Slip { outcome, slot: posted.slot as u16, second: posts.used_at_s as u8 };
             posts.log.serve(self.seq, posted.post, slip);
             posted.note_served(slip, self.seq + 1);
-        } else if call.origin == Origin::Mail {
+        } else if call.origin == Origin::Mail && !is_due {
             return false;
         }
-        // If its author cannot have a receipt yet, a state at least moves its window on.
+        // If it cannot have a receipt yet, a state at least moves the windows on, so that others can go.
         self.has_changed = true;
         true
     }
