@@ -1,5 +1,7 @@
 # Increments stood back for a line that was not there
 
+[Posts](posts.md) have replaced combining.
+
 **Found by** the simulator. The scripts of a stopped combiner failed on 3 of 20 seeds, and on 5 after a change elsewhere had moved the dice.
 
 **How it showed.** An increment took over 800 ms, though its post was taken back from the stopped combiner after 400.

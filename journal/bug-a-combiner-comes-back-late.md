@@ -1,5 +1,7 @@
 # An increment is refused when its combiner comes back late
 
+[Posts](posts.md) have replaced combining.
+
 **How it showed.** Once, `boxes_are_killed_frozen_and_cut_off` met one needless refusal. An increment of a hot counter ended as not done after 1.94 s of its 2 s.
 Another server had been cut off from 40 ms after that call began, until about 1.85 s. The caller's later increments of that counter waited until then too, and other callers' went on.
 

@@ -1,5 +1,7 @@
 # Bug: a planned stop left other servers' increments unknown
 
+[Posts](posts.md) have replaced combining.
+
 **How it showed.** A tester of the clients found it. Clients of three gateways increment one counter. One gateway loses its clients, and then gets SIGTERM. In 4 stops of 12, clients of the *other* gateways stalled for the timeout, and were told `UNKNOWN`.
 
 **Cause.** A [combiner](hot-counters.md) keeps its role for as long as posts come, with or without clients. The gateway waited only for its clients, and ended with posts claimed. So did a program that dropped its `Client` and returned: the thread that closes the server was not waited for.

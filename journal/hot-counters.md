@@ -1,5 +1,7 @@
 # 300 servers on one counter
 
+[Posts](posts.md) have replaced combining.
+
 When combining begins, and who backs off, [have changed since](taking-turns.md).
 
 **Problem.** An increment cannot be absorbed like a put: it must see the value before it. A step reads the slot, reads

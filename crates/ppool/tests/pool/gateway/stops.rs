@@ -1,4 +1,4 @@
-//! A server that ends as planned may be the one that combines the increments of all. It must finish those.
+//! A server that ends as planned may be the one that serves the posts of all. That must cost them nothing.
 
 use std::process::Command;
 use std::sync::Arc;
