@@ -60,7 +60,7 @@ So puts and deletes wish only in a pool of over 48 leases, or when they starve. 
 A state without a log says "unknown" of every post. So a salvage, a split's child and a fold need no rule of their own.
 `crates/model/src/post.rs` runs the rules on one pen. Without thanks, the window, the wait for its end or the opening seq, it fails.
 
-The log lies in the header, and takes at most half of a segment: 1,024 receipts. A blob would spare the gets, but an entry has no role left for it.
+The log lies in the header, and takes at most half of a segment: 1,023 receipts. A blob would spare the gets, but an entry has no role left for it.
 
 ## What stays
 

@@ -52,7 +52,7 @@ impl PostLog {
     const FIXED_BYTES: usize = 16;
     const RECEIPT_BYTES: usize = 32;
     /// No geometry allows more.
-    pub(crate) const RECEIPTS_MAX: usize = 1024;
+    pub(crate) const RECEIPTS_MAX: usize = 1023;
 
     pub fn receipts_max(geometry: &Geometry) -> usize {
         (geometry.segment_bytes as usize / 2 / PostLog::RECEIPT_BYTES).min(PostLog::RECEIPTS_MAX)

@@ -213,24 +213,37 @@ impl<'a> Posting<'a> {
 
     /// Ends once each order has its reply. It raises `alarm` whenever nobody seems to be serving.
     async fn watch(&self, alarm: &Signal) {
-        let Place { bucket, route: Route { lease, address }, served, .. } = &self.place;
+        let Place { bucket, route: Route { lease, .. }, served, .. } = &self.place;
         let (context, host) = (self.shared.context(), self.shared.host());
         let round_trip = context.round_trip.get();
         let place_in_line = 1 + host.random() % (1 << served.sign.crowd);
         let deference = round_trip * place_in_line.ilog2() * 2;
         let (mut head, mut moved_at, mut served_at) = (None, self.sent_at, self.sent_at);
         loop {
-            let (slot, glance) =
-                (lease.link.read(*address, SLOT_BYTES, Flush::Yes), Glance::ask(lease, *bucket));
-            let replies = self.envelope.ask_for_replies(&self.letter);
+            if !self.shared.node.map().contains(*bucket) {
+                return pending().await;
+            }
+            // The slot's address holds only in a step's era.
+            let step = Retry::new(&self.shared.node, *bucket, host.now() + context.patience()).step();
+            let address = step
+                .reachable()
+                .iter()
+                .filter_map(|replica| step.route(replica).ok())
+                .find(|it| Rc::ptr_eq(&it.lease, lease))
+                .map(|it| it.address);
+            let slot = address.map(|address| lease.link.read(address, SLOT_BYTES, Flush::Yes));
+            let (glance, replies) =
+                (Glance::ask(lease, *bucket), self.envelope.ask_for_replies(&self.letter));
             if host.timeout(context.patience(), replies.clone()).await.is_none() {
                 alarm.raise();
             }
-            let (Ok(slot), Ok(replies)) = (slot.await, replies.await) else {
+            drop(step);
+            let Ok(replies) = replies.await else {
                 alarm.raise();
                 return pending().await;
             };
-            let (slot, now) = (Slot::from_bytes(&slot), host.now());
+            let slot = slot.and_then(|it| Some(Slot::from_bytes(it.peek()?.ok()?))).unwrap_or_default();
+            let now = host.now();
             let summary = slot.summary(&self.shared.node.geometry, *bucket);
             if let Some(served) = summary.and_then(|it| glance.served(context, *bucket, served.floor, &it)) {
                 self.shared.hot.note_served(context, *bucket, served);
@@ -272,6 +285,10 @@ impl<'a> Posting<'a> {
     async fn inquire(&self, place: usize, deadline: Time) {
         let (shared, fate, mut withdraws) = (self.shared, &self.fates[place], false);
         while fate.get().is_none() {
+            if !shared.node.map().contains(self.place.bucket) {
+                // A restore has undone the doubling that made it.
+                return fate.set(Some(Some(Err(Error::Unknown))));
+            }
             let slot = self.place.route.lease.pass.slot;
             let call = calls::own(shared, &self.letter, place, slot, withdraws, deadline);
             let posted = call.posted.clone().expect("it is a post");

@@ -172,6 +172,7 @@ impl Plan {
         state.note_floor(step.partition().floor);
         let marks_max = ViewHistory::marks_max(step.geometry(), state.entries.len());
         state.history.marks.truncate(marks_max);
+        state.fit_log(step.geometry());
         if self.write.base.view != state.rank.view {
             // Each of these is read before it is swapped. A view change that takes long loses its race.
             self.write.promises.with(self.write.primary).iter().for_each(|it| step.ask_record(it, false));

@@ -352,6 +352,9 @@ fn count_until_full(for_good: bool) {
             Ok(())
         };
         let ends = join_all(nodes.iter().map(count)).await;
+        let sent: u64 = nodes.iter().filter_map(|it| it.caller()).map(|it| it.server.stats().writes).sum();
+        let has_run_dry = ends.iter().any(Result::is_err) || sent * 64 > pool.recipe.region_bytes;
+        require(has_run_dry, "the boxes have never run out of room")?;
         require(
             !ends.contains(&Err(Error::Unknown)),
             &format!("nothing has failed, yet calls ended as {ends:?}"),
