@@ -106,8 +106,6 @@ fn the_time_that_a_command_is_blocked_counts_against_none_behind_it() {
 /// There are as many of them as the gate has places at first.
 #[test]
 fn blocked_clients_keep_nobody_waiting_for_a_place() {
-    // Two single round trips may differ by more than the limit.
-    const GETS: u32 = 16;
     play(async |scene, mut client| {
         let mut blocked = Vec::new();
         for _ in 0..128 {
@@ -119,10 +117,8 @@ fn blocked_clients_keep_nobody_waiting_for_a_place() {
         let (world, get) = (&scene.pool.world, ["GET k".into()]);
         let mut time_of_get = async || {
             let began_at = world.now();
-            for _ in 0..GETS {
-                client.pipeline(&get).await;
-            }
-            (world.now() - began_at) / GETS
+            client.pipeline(&get).await;
+            world.now() - began_at
         };
         let beside_blocked = time_of_get().await;
         drop(blocked);

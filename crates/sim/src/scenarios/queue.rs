@@ -342,19 +342,20 @@ fn count_until_full(for_good: bool) {
         if for_good {
             kill_all(pool, Role::Mender);
         }
-        let end = pool.world.now() + ms(20_000);
+        // No record is smaller than this.
+        let has_filled_a_box = || {
+            let stats = nodes.iter().filter_map(|node| node.caller()).map(|it| it.server.stats());
+            stats.map(|it| it.primary_swaps - it.lost_races).sum::<u64>() * 112 > pool.recipe.region_bytes
+        };
         let count = async |node: &Rc<crate::pool::Node>| {
             let server = node.caller().expect("the server has connected").server;
             // A mender that stands in makes room again and again, each time too late.
-            while for_good || pool.world.now() < end {
+            while for_good || !has_filled_a_box() {
                 server.increment("sold", 1, 0..=i64::MAX).await?;
             }
             Ok(())
         };
         let ends = join_all(nodes.iter().map(count)).await;
-        let sent: u64 = nodes.iter().filter_map(|it| it.caller()).map(|it| it.server.stats().writes).sum();
-        let has_run_dry = ends.iter().any(Result::is_err) || sent * 64 > pool.recipe.region_bytes;
-        require(has_run_dry, "the boxes have never run out of room")?;
         require(
             !ends.contains(&Err(Error::Unknown)),
             &format!("nothing has failed, yet calls ended as {ends:?}"),
