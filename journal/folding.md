@@ -117,3 +117,25 @@ So an update of more than five tags that is not folded pauses for half of an old
 
 Eight servers each kept one key closed for 700 ms, with a timeout of 2 s. Of 28 updates that would fit, 13 or 14 took effect: the rest of the time went to those who got their turn too late, and thought until their deadline.
 A slow transaction that has waited for a rival now gives its keys back at once, if it has less time than the last two on that anchor took. Then 27, 27 and 28 took effect.
+
+## Other threads share the cold keys
+
+**Problem.** A fold made all its calls on the hot key's thread: for each purchase two reads and six writes, each by a full step.
+
+**Choice.** A fold of eight tags or more has each call made at its key's home, as a quick write. A call that meets a rival or a changed key comes back, and takes the old way. Tidying up takes one message for each home.
+Reads and intents still take one each, for a fold must know which member's keys keep it waiting.
+
+Purchases a second as a script, 256 clients. Three boxes, a gateway of four threads and the load shared eight cores of a host with a load average of 45 to 70. No link-time optimisation. Each figure is one run of 3 or 4 s, with no wrong answer.
+
+| | |
+|---|---|
+| before, with 20,000 buyers and a profiler | 2,303 |
+| spread, with 100,000 buyers (**kept**) | 5,630, 5,961, 5,458 |
+| and a member reads its own keys while it waits in line, in turn with the last two | 6,653, 5,801 |
+| Valkey, with 20,000 buyers | 47,668 |
+
+**The aim of 25,000 is missed.** A turn of 130 members took 22 ms: 4.7 to read, 6.4 to run, 2.2 for the anchor, 4.1 for the other intents, 1.6 to commit, and 3.3 until the next began.
+The phases follow each other, and each waits for a thread that also has a quarter of the connections and of the cold calls.
+
+**Wrong guesses.** That reading ahead would remove the first phase: it fell only to 3.8 ms, and one turn in ten then met a changed key and ran again. It was left out.
+That the script was the next limit: it takes about 35 µs of a purchase's 170, of which the collector has 7 and the watch 5. It was left as it is.
