@@ -16,7 +16,7 @@ use crate::pool::Pool;
 pub const KEYS: u64 = 200_000;
 /// With its header, and room for the garbage between two sweeps.
 pub const BYTES_PER_KEY: u64 = 4096;
-const PRELOAD_S: u64 = 3;
+const PRELOAD_S: u64 = 10;
 /// The first second warms up, and the others show the calls without the job.
 const ALONE_S: usize = 3;
 
