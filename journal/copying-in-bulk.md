@@ -28,7 +28,7 @@ It copies only into a folded head, from a state that all other heard replicas ho
 A restarted box that has older records takes a step for each of those.
 
 **The window.** At first a copy was charged only its bytes, so a worker had 5,000 swaps in flight. Now each bucket is charged 1 KiB, as in a step of its own, and the least window is 256 KiB.
-I did that because the sale's p99 rose from 1 ms to 31 beside a rebuild. That was a wrong guess: with a window of 64 KiB it was 94 ms. [SCALE.md](../SCALE.md#long-jobs) has the p99 while the box is merely away.
+I did that because the sale's p99 rose from 1 ms to 31 beside a rebuild. That was a wrong guess: with a window of 64 KiB it was 94 ms. The cause is not traced. The next suspect is what calls cost while they have only two replicas. `ppool-longjobs` now prints the p99 while the box is merely away, which would show that.
 
 ## After a power loss
 
