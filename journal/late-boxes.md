@@ -53,3 +53,32 @@ Now its length is taken off each box's silence. Nor is a box suspected while mos
 
 Among three boxes, each check and each securing beside a dead one needs the witness-only box. Its link was outside the rounds, so it got several frames in each: 0.55 of a core for three servers.
 It now sends in the rounds, a frame begins one securing at most, and `up` gives a witness half the threads of a box.
+
+## On 32 cores
+
+`onsale` with 300,000 keys and 16 servers, for 2 s after the fault, three runs. This was a draft from before posts. The host stole up to 2.6%, and over 0.2% in half of the runs.
+
+| | failed calls | the worst second's p99, ms |
+|---|---|---|
+| killed, at 600,000 a second | 0, 0, 0 | 14, **123**, 69 |
+| 3 ms late | 0, 0, 0 | 31, 56, **61** |
+| frozen | 0, **1**, 0 | 48, 56, **89** |
+| killed, at 300,000 | 0, 0, 0 | 16, 17, **22** |
+| boxes lose 1%, at 520,000 | 0, 0, 0 | **7.8**, 7.6, 6.6 |
+
+The kind of that one failure was not kept. With no fault, at 1.2 million a second, no box was found slow unless the host stole 0.8%.
+
+**The aim of 4 ms is missed.** A call costs 18 µs beside a dead box, so 600,000 a second leave little room, and the first moments cost more: each bucket's first get secures it, and a third of the first writes change a view, in a step.
+The witness's two threads were up to 98% busy, on four cores that it shares with meta and the mender. Which of the two makes the tail was not traced.
+
+What is left, in the order of its likely gain:
+
+- A mark that a state has reached all three replicas. Then no get would secure a state from before the fault.
+- Tallies, which secure in one round trip instead of four, and race for no word.
+- A view change without a step. It was not built, for a promise's swap can show damage that only a step judges.
+
+## Frames that no call asks for
+
+With 24 boxes and 60 calls a second from each of eight servers, a server sent each box 2.9 such frames a second if it only read, and 9.6 if 15% of its calls wrote.
+The difference matches `share_if_wanted`, which asks each box on which the server holds a segment, every 150 ms, whether anybody is short of room. That read could ride on the next frame that leaves anyway.
+It was left: a dry box would then wait up to 400 ms for segments, which the scripts of droughts must judge first.
