@@ -72,3 +72,8 @@ saves one sync and not two. So it would give about a fifth more at best, for a s
 
 **The aim of a third is missed: this is between a fifth and a sixth.** With 200 clients the pool does 11.5 thousand, and this disk takes 30 to 60 thousand random pages a second
 in all, which is 9 to 18 thousand SETs. Only a log on the box would write fewer pages. Three boxes on three disks do not share that limit.
+
+## With a time to live
+
+`redis-benchmark -c 50 -r 100000` sent `SET` with 64 bytes and `EX 600` to `up` on ext4, and to Redis with `appendfsync always`, in turn. That was bf15584e with debug assertions, on eight cores, beside builds that used the same disk.
+The pool did 6.6, 6.4 and **6.1** thousand a second, and Redis **48.8**, 52.1 and 48.9. That is 0.13, so the aim of 0.4 is missed. Without `EX` the pool did 7.3, 7.1 and **6.5**.
