@@ -8,6 +8,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::backlogs::play;
 use super::{Client, Clocks, Scene, THREADS_PER_GATEWAY, run_seed};
+use crate::machine::Weather;
 use crate::recipe::ms;
 
 const CONSUMERS: usize = 3;
@@ -114,7 +115,9 @@ fn blocked_clients_keep_nobody_waiting_for_a_place() {
             blocked.push(waiter);
             scene.pool.world.sleep(ms(5)).await;
         }
-        let (world, get) = (&scene.pool.world, ["GET k".into()]);
+        // Both gets take one round trip of one length, whatever is cached.
+        scene.pool.network.set_weather(Weather { is_steady: true, ..Weather::CALM });
+        let (world, get) = (&scene.pool.world, ["GET absent".into()]);
         let mut time_of_get = async || {
             let began_at = world.now();
             client.pipeline(&get).await;
