@@ -49,6 +49,23 @@ The first three changes were not timed apart. `SET` with `NX`, `XX` or `IFEQ` be
 
 **A wrong guess:** that to ask for a whole run of gets, and again for those behind a changed key, would waste little. A quarter of the reads are of keys that are nearly always being written. So a pass now ends at such a key.
 
+## In turn with 882a5aae and Valkey
+
+Commit bf15584e ran with 200,000 keys and 24 boxes, in phases of 0.5 to 1.5 s. Valkey had four I/O threads in each shard, or in the first two rows the better of one and four. The first of three runs of those two rows was lost.
+
+| thousands a second | bf15584e | 882a5aae | Valkey | with two replicas and `WAIT` |
+|---|---|---|---|---|
+| closed loop, `scripts/bench-table` | 351, 372 | 274, 288 | 709, 718 | |
+| 32 in flight, the same | 406, 389 | 229, 272 | 1,270, 1,185 | |
+| closed loop, cluster clients, six cores for boxes | 386, 368, 345 | 199, 253, 257 | 773, 755, 865 | 367, 369, 394 |
+| the same, goodput from rates of 100 to 500 | under 100, under 100, 104 | under 100 | over 500 | 163, 161, 274 |
+| the writes' p99 at 100, ms | 2.2, 3.2, 1.9 | 5.5, 3.4, 2.6 | 1.0, 1.3, 0.3 | 1.8, 1.3, 3.4 |
+| `onsale-holds`, closed loop, 14 cores of load | 324, 315, 358 | 238, 223, 239 | | |
+| plain clients on three gateways, the same | 301, 245, 310 | | | |
+| the same with `--cache-mib 0` | 271, 266, 290 | | | |
+
+Every aim against Valkey is missed. With 32 in flight its load was still full, so Valkey can do more than that.
+
 ## Why there is no watch word
 
 A reading of two boxes does not survive one that goes back with its memory ([why](calls-without-a-step.md#why-there-are-no-alarms)). So the word would be read on all three, and would save no frame and no round trip. It would save only the work for each key.
