@@ -58,21 +58,29 @@ fn the_mender_stands_in_before_the_room_is_gone() {
     });
 }
 
-/// It waits for room that is on its way, and sleeps past its deadline between asking for meta's beat and seeing it.
+/// It waits for room that is on its way, and sleeps between asking for meta's beat and seeing that unchanged.
 #[test]
 fn a_server_does_not_take_its_own_pause_for_the_silence_of_meta() {
-    play_on_seeds(3, adjust, async |pool, caller| {
-        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
-        let (looks, began) = (Cell::new(0), pool.world.now());
-        let sleeps = upon(pool, move |pool, access, _| {
-            let is_look = is_from(access, Role::Server) && access.verb.span().0 == Outlook::ADDRESS;
-            looks.update(|looks| looks + usize::from(is_look && pool.world.now() > began + ms(50)));
-            (looks.get() == 1).then(|| access.sender.pause_until(pool.world.now() + ms(400))).is_some()
+    // Otherwise its lease would be revoked, and its segments come back.
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.meta.grace_patience, recipe.client.timing.hang_up_after) = (ms(12_000), ms(3000));
+    };
+    for (pause, timeout) in [(400, 420), (400, 480), (1300, 2000)] {
+        play_on_seeds(3, adjust, async move |pool, caller| {
+            pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+            let (last_seen, began) = (Cell::new(0), pool.world.now());
+            let sleeps = upon(pool, move |pool, access, _| {
+                let is_look = is_from(access, Role::Server) && access.verb.span().0 == Outlook::ADDRESS;
+                let seen = access.target.word(Outlook::ADDRESS);
+                let strikes = is_look && last_seen.replace(seen) == seen && pool.world.now() > began + ms(50);
+                strikes.then(|| access.sender.pause_until(pool.world.now() + ms(pause))).is_some()
+            });
+            let hasty = caller.server.with_timeout(ms(timeout));
+            let (slept, put) = futures::join!(sleeps, hasty.put("key", "x"));
+            slept.and(require(put != Err(Error::Full), "a put is told that an empty pool is full"))
         });
-        let hasty = caller.server.with_timeout(ms(420));
-        let (slept, put) = futures::join!(sleeps, hasty.put("key", "x"));
-        slept.and(require(put != Err(Error::Full), "a put is told that an empty pool is full"))
-    });
+    }
 }
 
 /// Tiny values fill the pool, and every other one is deleted. That leaves holes which hold next to nothing.
@@ -81,12 +89,12 @@ fn the_room_of_tiny_values_that_are_deleted_comes_back() {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);
         (recipe.meta.marks_max, recipe.client.tag_keys_max, recipe.mender.levels_max) = (100_000, 256, 0);
-        recipe.geometry.buckets_per_partition = 512;
-        recipe.region_bytes += 32 << 10;
+        recipe.geometry.buckets_per_partition = 1024;
+        recipe.region_bytes += 96 << 10;
     };
     play_on_seeds(2, adjust, async |pool, caller| {
         pool.auditor.is_hasty.set(true);
-        let keys = |tag: usize| (0..8).map(move |index| format!("{{{tag:04}}}{index}"));
+        let keys = |tag: usize| (0..16).map(move |index| format!("{{{tag:04}}}{index:x}"));
         let mut tags = 0;
         while percent_live(pool) < 84 {
             let put =
