@@ -14,6 +14,8 @@ But a meta can read only the regions of boxes that it holds, and boxes whose wit
 
 It answers in one word on each box that the leader reaches. No rack then gets a second replica for any box of the rack that it names. A rebuild in another rack is harmless, and goes ahead.
 
+**Result.** On six boxes as processes, with 3,500 calls a second, the buckets that lagged went from 1,341 after 4 s to between 440 and 700, and stayed there. No call failed, and `healthy` was false throughout.
+
 **Not chosen:** to make `healthy` false whenever a bucket is behind. On a busy pool that comes and goes, so scripts would wait for luck. It is false while a box is cut off from the mender.
 
 **Left.** With one meta, in the mender's zone, nobody sweeps or mends the other zone, and it is rebuilt as if it were dead.

@@ -5,6 +5,9 @@
 Gateways that were paused for under 0.7 s answered `OOM` at 77% full. A refill asked for meta's beat, slept, and then dated the answer by the time at which it woke. So the beat seemed to have stood still.
 Silence now counts only up to when the question was asked (`Drought::looked_at`).
 
+**Left.** In that scene, on overloaded cores, 117 of 11,286 calls were still told `UNAVAILABLE`, against 163 of 10,949 before. Each sweep waits for whichever gateway is paused, and the writers use its gain up at once.
+A shorter grace would turn those refusals into unknown writes on the paused gateways, so it was not tried.
+
 ## One frozen meta stopped puts
 
 Frozen for 4 s at 78% full, it cost 3,449 puts. The mender already [stood in](bug-gets-refused-without-meta.md) for gets and deletes, and had been kept from doing so for puts.

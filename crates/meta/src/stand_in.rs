@@ -48,7 +48,10 @@ impl StandIn<'_> {
             metas_slot().await.filter(|after| *after == before)?;
             StandIn::is_needed(watch).await.then_some(())?;
         }
-        tracing::warn!(address, "room is running out, and no meta sweeps: standing in; start a meta");
+        // A free slot beside a beat is what the last stand-in has left, and under load they follow each other closely.
+        if before[0] != 0 || before[1] == 0 {
+            tracing::warn!(address, "room is running out, and no meta sweeps: standing in; start a meta");
+        }
         let mut next = self.take_turn(before[0], 0).await?;
         // A large box needs many passes, and between them a meta that has come back takes over.
         while next < self.plan.segments {

@@ -26,7 +26,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
                 jobs.start(box_id, async move {
                     if let Err(setback) = join_holes(leader, box_id).await {
                         tracing::debug!(%setback, "small holes will be joined later");
-                        leader.host().sleep(leader.config.patience).await;
+                        leader.host().sleep(leader.config.timeout).await;
                     }
                 });
             }

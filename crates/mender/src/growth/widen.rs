@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Host};
 use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use layout::{Array, BoxId, Bucket, Entry, Extent, Map, Segment, Tier, level_in, level_word};
 use meta::sweep::{self, Run};
 use replica::{Fault, Lease, Step, board};
@@ -124,7 +124,7 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
         return Err(Setback::Changed("another mender has grown the index"));
     }
 
-    clear_all(leader, lease, &segments).await?;
+    clear_all(leader, lease, &segments).await?.try_collect::<()>().await?;
     board::grace(leader.host(), link, leader.config.patience).await?;
 
     let indexes = plan.geometry.buckets_at(had)..plan.geometry.buckets_at(level);
@@ -139,7 +139,9 @@ async fn add_levels(leader: &Leader<'_>, lease: &Rc<Lease>, had: u8, level: u8) 
 pub async fn vacate(leader: &Leader<'_>, box_id: BoxId, segments: &BTreeSet<u32>) -> Result<(), Setback> {
     let lease = lease_on(leader, box_id)?;
     let holding = hold(leader, &lease, segments, Duration::ZERO).await?;
-    clear_all(leader, &lease, &holding.segments).await
+    // Unlike an index, it can use whatever comes free. So one damaged bucket does not stop the rest.
+    let outcomes = clear_all(leader, &lease, &holding.segments).await?;
+    outcomes.fold(Ok(()), async |so_far, outcome| so_far.and(outcome)).await
 }
 
 /// Those that it can get within `limit`. A server gives a segment back within seconds, and a sweep frees those of one that has died.
@@ -183,13 +185,14 @@ async fn hold(
     }
 }
 
-async fn clear_all(leader: &Leader<'_>, lease: &Rc<Lease>, segments: &BTreeSet<u32>) -> Result<(), Setback> {
+/// What comes of [`clear`] for each run of the box.
+async fn clear_all<'a>(leader: &'a Leader<'_>, lease: &'a Rc<Lease>, segments: &'a BTreeSet<u32>) -> Result<impl Stream<Item = Result<(), Setback>>, Setback> {
     let Lease { link, plan, .. } = &**lease;
     let (_, runs) = sweep::runs(link, plan).await?;
     // The box's table of arrays may be damaged.
     let runs = runs.filter(|run| run.first.partition.0 < plan.geometry.partitions);
-    let clearings = stream::iter(runs).map(|run| clear(leader, lease, run, segments));
-    clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX).try_collect().await
+    let clearings = stream::iter(runs).map(move |run| clear(leader, lease, run, segments));
+    Ok(clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX))
 }
 
 /// Sees to it that no head of a run reaches into `segments`.
