@@ -37,4 +37,4 @@ A replica now leaves its berth only if the boxes are uneven without their guests
 - Giving a guest up is the one step of mending that costs a vote. A write that one of the other two has missed is then on one box until the scrub comes by.
 - It needs a mender. Without one, a pool that has guests is full sooner.
 
-**Tests.** `scenarios/zones.rs`. The audit used to refuse any map with two replicas in a rack. It now refuses that in a first map, and whenever it begins in a partition without a guest.
+**Tests.** `scenarios/zones.rs`. The audit used to refuse any map with two replicas in a rack. It still does where sharing is off, and always refuses three. Otherwise a replica may come to the rack of another only if one of them is a guest, or it shared a rack before.

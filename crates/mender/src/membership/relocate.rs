@@ -260,6 +260,11 @@ async fn place(
     name: fn(&mut Partition, Replica, Site),
 ) -> Result<usize, Setback> {
     moves.sort_by_key(|it| it.to);
+    let berth_of = |map: &Map, id, position| {
+        placement::absent_berth(map, map.partition(id), position, &|box_id| presence(leader, map, box_id))
+    };
+    let awaited =
+        BTreeMap::from_iter(moves.iter().map(|it| (it.partition, berth_of(map, it.partition, it.position))));
     let creations =
         moves.chunk_by(|one, other| one.to == other.to).map(|moves| create_arrays(leader, map, moves));
     let created: Vec<_> = join_all(creations).await.into_iter().flatten().collect();
@@ -272,12 +277,11 @@ async fn place(
                 if is_admitted
                     && has_level(next, to, id)
                     && next.partition(id).replicas().eq(map.partition(id).replicas())
+                    // A guest's place may be wrong for a replica whose box has come back, or is being drained.
+                    && berth_of(next, id, position) == awaited[&id]
                 {
-                    let presence = |box_id| presence(leader, next, box_id);
-                    if let Some(berth) =
-                        placement::absent_berth(next, next.partition(id), position, &presence)
-                    {
-                        next.partition_mut(id).set_berth(position, Some(berth));
+                    if awaited[&id].is_some() {
+                        next.partition_mut(id).set_berth(position, awaited[&id]);
                     }
                     name(next.partition_mut(id), position, site);
                     begun += 1;

@@ -183,10 +183,12 @@ impl<'a> Loads<'a> {
             can_take(to, Presence::Here, false)
                 && !weights.exceeds(to, self.replicas[to.index()] + 1, HOSTING_PERCENT)
         };
+        let keeps_two_racks = |to| !others.iter().all(|&other| self.fail_together(to, other));
         let berth = |wanted| {
             let is_fit = |&berth: &BoxId| {
                 map.member(berth).is_some()
                     && can_take(berth, wanted, false)
+                    && keeps_two_racks(berth)
                     && (!self.by_rack || suits(map, partition, position, berth))
             };
             partition.distant_berth(position).filter(is_fit)
@@ -197,7 +199,10 @@ impl<'a> Loads<'a> {
         let best_host = || {
             let may_share = shares_rack || absent_berth.is_some_and(|it| presence(it) == Presence::Gone);
             let is_too_soon = || self.best(&others, id, |it| presence(it) == Presence::Away).is_some();
-            let sharing = || (may_share && !is_too_soon()).then(|| self.best(&[], id, can_host))?;
+            let sharing = || {
+                (may_share && !is_too_soon())
+                    .then(|| self.best(&[], id, |to| can_host(to) && keeps_two_racks(to)))?
+            };
             self.best(&others, id, can_host).or_else(sharing)
         };
         let at_berth = || berth(Presence::Here).or_else(|| berth(Presence::NearlyFull));

@@ -55,7 +55,7 @@ pub trait MapFacts {
     /// Whether `boxes` have more than half of the seats in each list of a member's witnesses.
     fn has_most_seats(&self, member: BoxId, boxes: BoxSet) -> bool;
     /// What is wrong with this map by itself.
-    fn flaw(&self, may_keep_one: bool) -> Option<&'static str>;
+    fn flaw(&self, may_keep_one: bool, may_share_racks: bool) -> Option<&'static str>;
     /// What is wrong with this map as one that comes after `before`.
     fn flaw_after(&self, before: &Map) -> Option<&'static str>;
     /// Whether every partition has three active replicas.
@@ -118,7 +118,7 @@ impl MapFacts for Map {
             .is_some_and(|it| has_most(it.witnesses.current()) && has_most(it.witnesses.former()))
     }
 
-    fn flaw(&self, may_keep_one: bool) -> Option<&'static str> {
+    fn flaw(&self, may_keep_one: bool, may_share_racks: bool) -> Option<&'static str> {
         for partition in &self.partitions {
             let level_of = |site: layout::Site| self.member(site.box_id).map(|member| member.level);
             if partition
@@ -144,10 +144,18 @@ impl MapFacts for Map {
                 return Some("has given up two replicas of a partition");
             }
             let boxes = BTreeSet::from_iter(replicas.iter().map(|it| it.address));
+            let may_share = may_share_racks && self.version.0 > 1;
             if boxes.len() < replicas.len()
-                || (self.version.0 == 1 && replicas.iter().any(|it| it.shares_a_rack(&replicas)))
+                || (!may_share && replicas.iter().any(|it| it.shares_a_rack(&replicas)))
             {
                 return Some("has a partition that is not in three racks");
+            }
+            let positions_beside = |one: &ReplicaFacts| {
+                let beside = replicas.iter().filter(|it| !it.rack.is_empty() && it.rack == one.rack);
+                BTreeSet::from_iter(beside.map(|it| it.position)).len()
+            };
+            if replicas.iter().any(|it| positions_beside(it) == 3) {
+                return Some("has all three replicas of a partition in one rack");
             }
         }
         let sites: Vec<_> = self.all_replicas().map(|it| (it.address, it.array)).collect();
@@ -179,12 +187,18 @@ impl MapFacts for Map {
             if partition.floor < before.partition(id).floor {
                 return Some("lowers a floor");
             }
-            // Only a guest may come to the rack of another, or a replica for which a guest there will make way.
+            // A replica comes to the rack of another only if one of them is a guest, or if its position shared a rack before.
             let (now, then) = (Vec::from_iter(self.replicas(id)), Vec::from_iter(before.replicas(id)));
-            let has_guest = Replica::POSITIONS.into_iter().any(|it| partition.distant_berth(it).is_some());
-            let shares = |replicas: &[ReplicaFacts]| replicas.iter().any(|it| it.shares_a_rack(replicas));
-            if shares(&now) && !shares(&then) && !has_guest {
-                return Some("has a partition that is not in three racks");
+            for new in now
+                .iter()
+                .filter(|new| new.shares_a_rack(&now) && !then.iter().any(|old| old.has_site_of(new)))
+            {
+                let mut beside = now.iter().filter(|it| it.rack == new.rack);
+                let did_share =
+                    then.iter().any(|old| old.position == new.position && old.shares_a_rack(&then));
+                if !did_share && !beside.any(|it| partition.distant_berth(it.position).is_some()) {
+                    return Some("puts a replica that is no guest in the rack of another");
+                }
             }
             let is_known = |new: &ReplicaFacts| {
                 before.replicas(id).any(|old| old.has_site_of(new) && old.boot == new.boot)
