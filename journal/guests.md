@@ -24,7 +24,7 @@ The gaps keep a box near one limit from going to and fro.
 The free list cannot say how full a box is, for meta lets garbage lie as long as it can. The last sweep's live bytes are wrong after each move. So a sweep publishes the bytes of the
 box's mean active replica, which moves do not change, and the mender multiplies.
 
-**Result.** In the first scene no put is refused, and the boxes end at 64, 64, 81, 84 and 85%. In the second the old box is emptied.
+**Result.** In the first scene, with no wait before racks are shared, no put is refused, and the boxes end at 64, 64, 81, 84 and 85%. In the second the old box is emptied.
 On models of 6, 9 and 24 boxes the forecast in `status` agrees with what the moves achieve, and a return or a replacement restores the first triples exactly (`plan/berths/tests.rs`).
 
 **A wrong first version** evened out the boxes by all their replicas. So replicas left their own boxes to make room for guests, never came back, and could not be given up.
@@ -33,8 +33,8 @@ A replica now leaves its berth only if the boxes are uneven without their guests
 **Costs.**
 
 - A key with two copies in one rack is closed while that rack is out. Without the rebuild it would be too, unless the first rack had come back meanwhile. An existing test demanded just that case, and three replicas cannot give both: two in one rack are a quorum without the third.
-  So `--share-racks-after` chooses, that test runs with a long wait, and the default is a known issue. The berths of such keys keep their votes, so a mender can be elected for the other keys.
+  So racks are shared only after a wait of its own, a minute by default. That test passes as it was, and the same faults after a longer absence are a known issue. The berths of such keys keep their votes, so a mender can be elected for the other keys.
 - Giving a guest up is the one step of mending that costs a vote. A write that one of the other two has missed is then on one box until the scrub comes by.
 - It needs a mender. Without one, a pool that has guests is full sooner.
 
-**Tests.** `scenarios/zones.rs`. The audit used to refuse any map with two replicas in a rack. It still does where sharing is off, and always refuses three. Otherwise a replica may come to the rack of another only if one of them is a guest, or it shared a rack before.
+**Tests.** `scenarios/zones.rs`. The audit used to refuse any map with two replicas in a rack. It still does until that wait can have passed, and always refuses three. Otherwise a replica may come to the rack of another only if one of them is a guest, or it shared a rack before.

@@ -10,8 +10,7 @@ pub struct Config {
     /// How long a box may be away before its replicas are rebuilt on the others.
     pub rebuild_after: Duration,
     /// The same for those that fit only in a rack that has another of their partition. It counts where it is longer.
-    // Gain: a zone that returns can at once stand in for another. Zero, as keys have two copies meanwhile. Raise it where a
-    // second zone is likelier to fail for a while than a disk for good (journal/guests.md).
+    /// Until then a zone that returns can at once stand in for another, and keys have two copies.
     pub share_racks_after: Duration,
     /// How long restarted replicas wait for a third box that answers too slowly to catch up from.
     pub wait_for_third: Duration,
@@ -60,7 +59,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             rebuild_after: Duration::from_secs(60),
-            share_racks_after: Duration::ZERO,
+            share_racks_after: Duration::from_secs(60),
             wait_for_third: Duration::from_secs(3),
             range_buckets: 2048,
             // That is about 1.1 keys for each bucket.

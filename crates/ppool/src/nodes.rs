@@ -127,7 +127,7 @@ pub struct MenderArgs {
     /// Rebuild a box's replicas elsewhere once it has been away this long [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     rebuild_after: Option<Duration>,
-    /// Wait this long before rebuilding a replica in a rack that has another of its keys [default: as --rebuild-after]
+    /// Wait at least this long before rebuilding a replica in a rack that has another of its keys [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     share_racks_after: Option<Duration>,
     /// After a box has restarted, wait this long for another of its partitions that answers too slowly [default: 3]

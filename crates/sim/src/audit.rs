@@ -58,8 +58,8 @@ pub struct Auditor {
     /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
     /// a full pool. Whoever sets it reads the values back, or has `check` do so.
     pub is_hasty: Cell<bool>,
-    /// The menders may put a guest in the rack of another replica.
-    pub may_share_racks: Cell<bool>,
+    /// Before then no box has been out for so long that a guest may go to the rack of another replica.
+    pub shares_racks_from: Cell<fabric::Time>,
     /// The boxes that have ever been given another disk.
     changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
@@ -105,7 +105,7 @@ impl Auditor {
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
             is_hasty: Cell::default(),
-            may_share_racks: Cell::default(),
+            shares_racks_from: Cell::default(),
             changed_disks: RefCell::default(),
             lost_seqs: RefCell::default(),
             birth_seqs: RefCell::default(),
@@ -214,7 +214,7 @@ impl Auditor {
         let mut shown = self.shown.borrow_mut();
         let before = shown.range(..version).next_back();
         if let Some(flaw) = map
-            .flaw(self.disks.may_keep_one.get(), self.may_share_racks.get())
+            .flaw(self.disks.may_keep_one.get(), self.world.now() >= self.shares_racks_from.get())
             .or_else(|| map.flaw_after(before?.1))
             .or_else(|| self.vetoes.flaw(&map, before?.1))
         {

@@ -82,7 +82,7 @@ impl Pool {
         }
         let auditor =
             Rc::new(Auditor::new(world.clone(), plan, network.boxes.clone(), network.witnesses.clone()));
-        auditor.may_share_racks.set(recipe.mender.share_racks_after.is_zero());
+        auditor.shares_racks_from.set(recipe.mender.share_racks_after);
         network.add_observer(Rc::new(ActivationAudit::new(auditor.clone())));
         Rc::new(Pool {
             catalog: SharedCatalog::new(world.clone()),

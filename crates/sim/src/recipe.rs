@@ -189,7 +189,7 @@ impl Recipe {
         let dice = &whole.named("mender");
         let mender = mender::Config {
             rebuild_after: ms(dice.pick(&[30, 200, 60_000, 60_000])),
-            share_racks_after: ms(0),
+            share_racks_after: mender::Config::default().share_racks_after,
             wait_for_third: ms(dice.pick(&[500, 10, 80])),
             range_buckets: [1, 4, 2048][(geometry.seed % 3) as usize],
             occupied_share_max: 0.0,
@@ -286,6 +286,9 @@ impl Recipe {
         recipe.copies_notes = !recipe.geometry.seed.is_multiple_of(8);
         recipe.harms_several_boxes = dice.one_in(4);
         recipe.racks = dice.pick(&[0, 0, 3, 4]);
+        if recipe.geometry.seed & 2 == 0 {
+            recipe.mender.share_racks_after = ms(0);
+        }
         recipe.client.rack =
             (recipe.racks > 0 && recipe.geometry.seed.is_multiple_of(2)).then(|| "rack0".into());
         recipe.scans = dice.one_in(5);

@@ -9,6 +9,7 @@ fn in_three_racks(boxes: usize, spares: usize) -> impl Fn(&mut Recipe) {
     move |recipe| {
         room::adjust(recipe);
         make_roomy(recipe, boxes, 4 * boxes as u32);
+        recipe.mender.share_racks_after = ms(500);
         (recipe.racks, recipe.spares, recipe.geometry.buckets_per_partition) = (3, spares, 16);
         (recipe.region_bytes, recipe.scratch_bytes) = (1 << 20, recipe.scratch_bytes * 8);
         (recipe.meta.marks_max, recipe.mender.levels_max, recipe.mender.rebuild_after) = (10_000, 0, ms(500));

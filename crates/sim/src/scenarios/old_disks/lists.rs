@@ -100,10 +100,13 @@ fn a_rack_that_goes_back_after_a_death_is_not_believed() {
 }
 
 /// A rack is given up, and returns as another fails.
-fn exchange_racks(partitions: u32, shares_racks: bool) {
+fn exchange_racks(partitions: u32) {
+    exchange_racks_after(12_000, partitions);
+}
+
+fn exchange_racks_after(away_ms: usize, partitions: u32) {
     let adjust = |recipe: &mut Recipe| {
         six_in_three_racks(recipe);
-        recipe.mender.share_racks_after = ms(if shares_racks { 0 } else { 60_000 });
         (recipe.geometry.partitions, recipe.geometry.arrays) = (partitions, 4);
     };
     play_on_seeds(3, adjust, async |pool, caller| {
@@ -111,7 +114,7 @@ fn exchange_racks(partitions: u32, shares_racks: bool) {
         let rack = |first| pool.network.boxes.iter().skip(first).step_by(3);
         story.tell(&[Put]).await?;
         rack(0).for_each(|it| it.lose_power(&pool.world));
-        story.tell(&[Wait(12_000), Put]).await?;
+        story.tell(&[Wait(away_ms), Put]).await?;
         rack(1).for_each(|it| it.lose_power(&pool.world));
         rack(0).for_each(|it| it.boot(&pool.world));
         story.tell(&[Served]).await
@@ -120,21 +123,21 @@ fn exchange_racks(partitions: u32, shares_racks: bool) {
 
 #[test]
 fn a_rack_that_was_given_up_stands_in_for_another_when_it_returns() {
-    exchange_racks(4, false);
+    exchange_racks(4);
 }
 
 /// docs/known-issues.md. The rack that fails has two replicas of the key by then.
 #[test]
 #[should_panic(expected = "at 0, Served")]
 fn a_rack_that_was_rebuilt_in_the_other_two_stands_in_for_one_of_those() {
-    exchange_racks(4, true);
+    exchange_racks_after(72_000, 4);
 }
 
 /// docs/known-issues.md. Only four boxes can vote here, and the one that is out gives way to make the number odd.
 #[test]
 #[should_panic(expected = "at 0, Served")]
 fn a_rack_that_has_lost_its_vote_stands_in_for_another() {
-    exchange_racks(1, false);
+    exchange_racks(1);
 }
 
 #[test]
