@@ -186,7 +186,11 @@ async fn hold(
 }
 
 /// What comes of [`clear`] for each run of the box.
-async fn clear_all<'a>(leader: &'a Leader<'_>, lease: &'a Rc<Lease>, segments: &'a BTreeSet<u32>) -> Result<impl Stream<Item = Result<(), Setback>>, Setback> {
+async fn clear_all<'a>(
+    leader: &'a Leader<'_>,
+    lease: &'a Rc<Lease>,
+    segments: &'a BTreeSet<u32>,
+) -> Result<impl Stream<Item = Result<(), Setback>>, Setback> {
     let Lease { link, plan, .. } = &**lease;
     let (_, runs) = sweep::runs(link, plan).await?;
     // The box's table of arrays may be damaged.

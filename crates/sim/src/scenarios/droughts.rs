@@ -94,15 +94,19 @@ fn the_room_of_tiny_values_that_are_deleted_comes_back() {
     };
     play_on_seeds(2, adjust, async |pool, caller| {
         pool.auditor.is_hasty.set(true);
-        let keys = |tag: usize| (0..16).map(move |index| format!("{{{tag:04}}}{index:x}"));
-        let mut tags = 0;
-        while percent_live(pool) < 84 {
+        let keys = |tag: usize| ('A'..='X').map(move |letter| format!("{{{tag:04}}}{letter}"));
+        // A bucket has room for only two such tags.
+        let mut buckets = std::collections::BTreeSet::new();
+        let is_alone =
+            |tag: &usize| buckets.insert(pool.plan.geometry.locate(format!("{{{tag:04}}}").as_bytes()).0);
+        let mut tags = Vec::new();
+        for tag in (0..10_000).filter(is_alone).take_while(|_| percent_live(pool) < 89) {
             let put =
-                move |update: &mut Update| keys(tags).for_each(|key| update.put(&key, "seventeen bytes.."));
-            caller.server.update(keys(tags), put).await.map_err(|it| format!("the fill ends as {it:?}"))?;
-            tags += 1;
+                move |update: &mut Update| keys(tag).for_each(|key| update.put(&key, "seventeen bytes.."));
+            caller.server.update(keys(tag), put).await.map_err(|it| format!("the fill ends as {it:?}"))?;
+            tags.push(tag);
         }
-        for tag in 0..tags {
+        for &tag in &tags {
             let delete =
                 move |update: &mut Update| keys(tag).step_by(2).for_each(|key| _ = update.delete(&key));
             caller.server.update(keys(tag), delete).await.map_err(|it| format!("a delete ends as {it:?}"))?;
@@ -113,7 +117,7 @@ fn the_room_of_tiny_values_that_are_deleted_comes_back() {
             .put("large", vec![0; 8000])
             .await
             .map_err(|it| format!("a large put ends as {it:?}"))?;
-        for key in (0..tags).flat_map(|tag| keys(tag).skip(1).step_by(2)) {
+        for key in tags.into_iter().flat_map(|tag| keys(tag).skip(1).step_by(2)) {
             let value = caller.server.get(key).await.map_err(|it| it.to_string())?;
             require(
                 value.is_some_and(|it| it.value[..] == *b"seventeen bytes.."),

@@ -109,7 +109,7 @@ fn exchange_racks_after(away_ms: usize, partitions: u32) {
         six_in_three_racks(recipe);
         (recipe.geometry.partitions, recipe.geometry.arrays) = (partitions, 4);
     };
-    play_on_seeds(3, adjust, async |pool, caller| {
+    play_on_seeds(3, adjust, async move |pool, caller| {
         let story = Story::new(pool, caller, Replica::POSITIONS);
         let rack = |first| pool.network.boxes.iter().skip(first).step_by(3);
         story.tell(&[Put]).await?;
