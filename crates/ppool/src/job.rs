@@ -44,6 +44,8 @@ pub struct Job {
     keys: Option<u64>,
     keys_done: AtomicU64,
     turns: AtomicU32,
+    /// How many there are, once the first has been taken.
+    turns_in_all: AtomicU32,
     is_stopped: AtomicBool,
     began: Instant,
     /// In milliseconds since it began.
@@ -52,8 +54,8 @@ pub struct Job {
 
 impl Job {
     pub fn new(name: &'static str, keys: Option<u64>) -> Job {
-        let (keys_done, turns, is_stopped, gives_way_until) = Default::default();
-        Job { name, keys, keys_done, turns, is_stopped, began: Instant::now(), gives_way_until }
+        let (keys_done, turns, turns_in_all, is_stopped, gives_way_until) = Default::default();
+        Job { name, keys, keys_done, turns, turns_in_all, is_stopped, began: Instant::now(), gives_way_until }
     }
 
     pub fn count(&self, keys: u64) {
@@ -81,9 +83,17 @@ impl Job {
     /// One that no thread has begun. Neighbours often share their boxes, so each is far from the last.
     pub fn next_partition(&self, partitions: u32) -> Option<u32> {
         let bits = partitions.next_power_of_two().ilog2();
+        self.turns_in_all.store(1 << bits, Relaxed);
         let turns = std::iter::repeat_with(|| self.turns.fetch_add(1, Relaxed));
         let turns = turns.take_while(|&turn| turn >> bits == 0 && !self.is_stopped());
         turns.map(|turn| turn.reverse_bits().unbounded_shr(u32::BITS - bits)).find(|&it| it < partitions)
+    }
+
+    /// For a pass whose keys have not been counted.
+    fn share_begun(&self) -> String {
+        let percent = (self.turns.load(Relaxed) * 100).checked_div(self.turns_in_all.load(Relaxed));
+        let percent = percent.filter(|_| self.keys.is_none());
+        percent.map(|it| format!(" ({}% of the pool)", it.min(99))).unwrap_or_default()
     }
 
     /// Whether others are writing to the pool that it [watches](Job::run).
@@ -113,8 +123,9 @@ impl Job {
             loop {
                 sleep(LOOK_EVERY).await;
                 bar.set_position(self.keys_done());
+                bar.set_prefix(format!("keys{}", self.share_begun()));
                 if bar.is_hidden() && logged_at.elapsed() > LOG_EVERY {
-                    tracing::info!("{}: {}{of_all} keys", self.name, bar.position());
+                    tracing::info!("{}: {}{of_all} {}", self.name, bar.position(), bar.prefix());
                     logged_at = Instant::now();
                 }
             }

@@ -5,6 +5,7 @@
 //! | module | job |
 //! |---|---|
 //! | `snapshot`, `payload` | Many values, and one. |
+//! | `patch` | The commands that turn one value into another. |
 //! | `frame` | A snapshot's checksum, its compression, and the end of its file. |
 //! | `decode`, `encode`, `stream` | The encodings of each type. |
 //! | `packed` | Small collections, which are packed into one string. |
@@ -17,6 +18,7 @@ mod error;
 mod frame;
 mod input;
 mod packed;
+mod patch;
 mod payload;
 mod snapshot;
 mod stream;
@@ -25,6 +27,7 @@ mod value;
 pub use encode::Dialect;
 pub use error::{Error, Result};
 pub use input::Room;
+pub use patch::{Former, patch};
 pub use payload::{dump, restore};
 pub use snapshot::{Key, Reader, Writer, is_snapshot, verify};
 pub use value::Value;

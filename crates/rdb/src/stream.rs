@@ -27,18 +27,18 @@ const NODE_ENTRIES: usize = 100;
 const MALFORMED: &str = "a stream is malformed";
 
 /// All that a stream holds.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Log {
-    entries: Vec<Entry>,
-    history: History,
-    groups: Vec<Group>,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) history: History,
+    pub(crate) groups: Vec<Group>,
 }
 
 #[derive(Debug, PartialEq)]
-struct Group {
-    name: Word,
-    progress: Progress,
-    consumers: Vec<(Consumer, Vec<Pending>)>,
+pub struct Group {
+    pub name: Word,
+    pub progress: Progress,
+    pub consumers: Vec<(Consumer, Vec<Pending>)>,
 }
 
 impl Log {

@@ -37,7 +37,7 @@ pub fn export(ExportArgs { args, file, rdb, valkey }: ExportArgs) -> Result<()> 
     ensure!(!path.exists(), "{} exists; remove it or choose another name", path.display());
     let dialect = rdb.then_some(if valkey { Dialect::Valkey } else { Dialect::OlderRedis });
     let stop = Stop::on_signals()?;
-    let cutter = Cutter::new(&args, &stop);
+    let cutter = Cutter::new(&args, Some(&stop));
     repeating(|| {
         let (partial, job) = (Partial::create(&path)?, Job::new("exporting", None));
         let output = Output::new(&partial.file, dialect)?;

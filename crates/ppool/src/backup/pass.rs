@@ -24,7 +24,7 @@ const ATTEMPTS_MAX: u32 = 3;
 /// Makes one cut after another.
 pub struct Cutter<'a> {
     args: &'a Args,
-    stop: &'a Stop,
+    stop: Option<&'a Stop>,
     last_number: Cell<u64>,
 }
 
@@ -37,7 +37,8 @@ pub struct Hand<'a> {
 }
 
 impl<'a> Cutter<'a> {
-    pub fn new(args: &'a Args, stop: &'a Stop) -> Cutter<'a> {
+    /// A pass fails once `stop` is asked for.
+    pub fn new(args: &'a Args, stop: Option<&'a Stop>) -> Cutter<'a> {
         Cutter { args, stop, last_number: rand::random::<u64>().into() }
     }
 
@@ -74,10 +75,14 @@ impl<'a> Cutter<'a> {
                     made_at_ms = server.latest_ms() + 1;
                     aside(scope, move || read_all(cut, buckets, boxes)).await
                 };
-                let outcome = server
-                    .with_timeout(CALL_TIME_MAX)
-                    .at_one_instant(next_number, read, self.stop.asked())
-                    .await;
+                let stopped = async {
+                    match self.stop {
+                        Some(stop) => stop.asked().await,
+                        None => std::future::pending().await,
+                    }
+                };
+                let outcome =
+                    server.with_timeout(CALL_TIME_MAX).at_one_instant(next_number, read, stopped).await;
                 job.stop();
                 outcome.map(|()| made_at_ms)
             })

@@ -22,16 +22,9 @@ const PAUSE_AFTER_FAILURES_MAX: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// An error that another round would only meet again.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
 pub struct Lasting(pub String);
-
-impl std::fmt::Display for Lasting {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Lasting {}
 
 pub fn parse_interval(text: &str) -> Result<Duration, String> {
     Some(parse_seconds(text)?).filter(|&it| it >= PAUSE_MIN).ok_or_else(|| "give at least 0.1 seconds".into())
@@ -92,8 +85,8 @@ impl Rounds {
                     failures_in_a_row = 0;
                     every.saturating_sub(began.elapsed()).max(PAUSE_MIN)
                 }
-                Err(_) if stop.is_asked() => break,
                 Err(error) if error.is::<Lasting>() => return Err(error),
+                Err(_) if stop.is_asked() => break,
                 Err(error) if error.downcast_ref() == Some(&ExportError::Rival) => {
                     if !was_waiting {
                         tracing::info!("waiting for another export, backup or mirror to end its cut");

@@ -5,12 +5,13 @@
 //! - SHUTDOWN waits for all replicas, so a source that is at that is told the truth.
 
 use std::io::{self, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use socket2::Socket;
 
 use super::source::Source;
 use super::wire::put_command;
@@ -67,7 +68,7 @@ impl Acknowledger {
     }
 
     /// Ends with its connection.
-    pub fn keep_telling(&self, mut stream: TcpStream) -> io::Result<()> {
+    pub fn keep_telling(&self, mut stream: Socket) -> io::Result<()> {
         let mut last: Option<(u64, Instant)> = None;
         loop {
             let offset = self.offset_to_tell();

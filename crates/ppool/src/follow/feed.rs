@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 
 use super::acknowledge::Acknowledger;
+use super::cluster::RESHARDED;
 use super::mark::ENDED;
 use super::source::{Bookmark, Connection, Position, Source, is_lasting};
 use super::units::{Gathered, Gatherer, Unit};
@@ -158,6 +159,8 @@ impl Link {
             else {
                 continue;
             };
+            let is_own = |key: &Bytes| self.source.shard.as_ref().is_none_or(|shard| shard.has(key));
+            ensure!(writes.iter().flat_map(|write| write.keys()).all(is_own), RESHARDED);
             if replaces_all {
                 ensure!(self.takes_snapshots, ENDED);
                 self.received = None;
@@ -208,7 +211,15 @@ impl Link {
         };
         // A source may be slow to begin a snapshot, and answers only then.
         self.gauges.is_downloading.store(true, Relaxed);
-        let Reply::Line(answer) = connection.call(&[b"PSYNC", history.as_bytes(), next.as_bytes()])? else {
+        let answer = connection.call(&[b"PSYNC", history.as_bytes(), next.as_bytes()]).map_err(|error| {
+            match error.kind() {
+                io::ErrorKind::PermissionDenied => {
+                    io::Error::new(error.kind(), format!("{error}; see --without-psync"))
+                }
+                _ => error,
+            }
+        });
+        let Reply::Line(answer) = answer? else {
             return Err(nonsense().into());
         };
         let (bookmark, event) = match (&Vec::from_iter(answer.split(' '))[..], self.received.clone()) {

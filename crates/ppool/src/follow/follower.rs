@@ -3,13 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use replica::ClockConfig;
 
 use super::args::FollowArgs;
 use super::feed::{Event, Feed};
 use super::mirror::Mirror;
 use super::primary::Primary;
-use super::source::{Bookmark, Dump, Position, Source, State};
+use super::source::{Bookmark, Dump, Position, Source};
 use super::standings::Standing;
 use super::steps::STEP_KEYS;
 use super::units::Unit;
@@ -22,7 +21,7 @@ const HURRY_UNITS_MAX: usize = 64 * STEP_KEYS;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 /// The source serves nobody while it dumps keys, so on average it is asked for no more than this.
-const DUMPED_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+pub const DUMPED_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// Each costs the source a fork. So many without catching up show that its writes overflow during every load.
 const SNAPSHOTS_IN_A_ROW_MAX: u32 = 5;
 
@@ -77,7 +76,7 @@ impl<'a> Follower<'a> {
         Follower {
             feed: Feed::start(source.clone(), args.leave_out_unfit, from.clone()),
             primary: Primary::of(source),
-            may_hurry: !args.never_hurry && !mirror.has_moved(),
+            may_hurry: !args.never_hurry && !mirror.tenure.has_moved(),
             mirror,
             applied: from.unwrap_or_default(),
             written_until: 0,
@@ -107,9 +106,10 @@ impl<'a> Follower<'a> {
         (self.goal, self.is_stopping) = (None, true);
     }
 
-    /// Notes in the pool that the move has ended.
-    pub fn end(&self) -> Result<()> {
-        self.mirror.end(self.applied.clone())
+    /// Where another process could go on without a snapshot, if it can.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        let standings = &self.mirror.standings;
+        (standings.stale_keys() == 0 && !standings.have_expiring_fields()).then(|| self.applied.clone())
     }
 
     pub fn offset(&self) -> u64 {
@@ -123,6 +123,8 @@ impl<'a> Follower<'a> {
 
     /// Deals with the next event. Says whether the goal has come nearer, or a snapshot is on its way.
     pub fn advance(&mut self) -> Result<bool> {
+        self.mirror.tenure.go_on()?;
+        self.primary.watch_slots()?;
         let (before, sound_before) = (self.offset(), self.sound_offset());
         let mut is_loading = self.feed.is_downloading();
         match self.feed.next(LOOK_EVERY) {
@@ -158,7 +160,7 @@ impl<'a> Follower<'a> {
             "it has dropped the link during each of {SNAPSHOTS_IN_A_ROW_MAX} loads; raise its `client-output-buffer-limit \
              replica` and `repl-backlog-size`"
         );
-        self.mirror.load(&bookmark.position.history, file)?;
+        self.mirror.load(Some(&bookmark.position.history), file)?;
         self.feed.note_loaded();
         self.written_until = bookmark.position.offset;
         (self.applied, self.dumps, self.goal, self.is_caught_up) = (bookmark, None, None, false);
@@ -213,7 +215,7 @@ impl<'a> Follower<'a> {
         if is_due
             && self.dumps.is_none()
             && self.mirror.standings.stale_keys() > 0
-            && let Some((at, dumps)) = self.primary.dump(|| self.mirror.standings.keys_to_fetch())?
+            && let Some((at, dumps)) = self.primary.dump(|| self.mirror.keys_to_fetch())?
         {
             let bytes: usize = dumps.iter().flat_map(|dump| &dump.payload).map(|it| it.len()).sum();
             self.next_dump_at =
@@ -242,12 +244,9 @@ impl<'a> Follower<'a> {
     /// `None` while the primary is out of reach, or has another history than the pool.
     fn ask_for_goal(&mut self) -> Result<Option<Goal>> {
         let asked_at_ms = self.mirror.unix_ms()?;
-        let Some(State { position, unix_ms, .. }) = self.primary.state()? else { return Ok(None) };
-        let behind = Duration::from_millis(unix_ms.map_or(0, |ms| asked_at_ms.saturating_sub(ms)));
-        ensure!(
-            behind <= ClockConfig::default().tolerance,
-            "its clock is {behind:.1?} behind the pool's, so keys would expire here too early; set the clocks right"
-        );
+        let Some(state) = self.primary.state()? else { return Ok(None) };
+        state.check_clock(asked_at_ms)?;
+        let position = state.position;
         Ok((position.history == self.applied.position.history)
             .then(|| Goal { position, set_at: Instant::now() }))
     }

@@ -44,7 +44,7 @@ pub enum Stage {
 }
 
 /// How a follower may begin.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Start {
     /// With a snapshot.
     Load { may_have_keys: bool },

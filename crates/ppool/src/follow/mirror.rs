@@ -1,36 +1,31 @@
-//! The pool as a copy of the source, and the ways to write it.
+//! The pool as a copy of the source, or of one of its shards, and the ways to write it.
 
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use bytes::Bytes;
 use client::internal::Curfew;
 use client::{ConnectError, Error, HashSlot, Server};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::args::FollowArgs;
-use super::crew::Crew;
+use super::cluster::Shard;
 use super::group::{Group, unrelated};
-use super::mark::{ENDED, Mark, Stage, Start};
+use super::mark::Start;
 use super::snapshot::{Snapshot, delete_unless};
-use super::source::{Bookmark, Dump};
-use super::standings::Standings;
+use super::source::Dump;
+use super::standings::{Standing, Standings};
+use super::tenure::Tenure;
 use super::units::Unit;
-use super::warden::Warden;
 use super::{repair, steps};
-use crate::backup::calls::CALLS_IN_FLIGHT_MAX;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Mirror<'a> {
-    args: &'a FollowArgs,
-    crew: Crew,
-    warden: Warden,
-    /// The calls that each thread has in flight.
-    depth: usize,
-    mark: Mark,
-    has_claimed: bool,
+    pub tenure: &'a Tenure<'a>,
+    pub shard: Option<Arc<Shard>>,
+    has_loaded: bool,
     pub standings: Standings,
 }
 
@@ -50,56 +45,29 @@ fn outlasting_outages(mut work: impl FnMut() -> Result<()>) -> Result<()> {
 }
 
 impl<'a> Mirror<'a> {
-    /// It fails if the pool is not to be overwritten. Returns where to go on, if that needs no snapshot.
-    pub fn open(args: &'a FollowArgs, history: String) -> Result<(Mirror<'a>, Option<Bookmark>)> {
-        let (address, follower) = (args.source.clone(), rand::random());
-        let mark = Mark { address, history, follower, is_unfenced: false, stage: Stage::Copying };
-        let (boxes, start) = args.common.pool.with_server(async |server| {
-            Ok((server.node().map().members().count(), mark.start(&server, args.replace).await?))
-        })?;
-        let (threads, depth) = args.common.threads_and_depth(u64::MAX, boxes, CALLS_IN_FLIGHT_MAX);
-        let pool = args.common.pool.load()?;
-        let (crew, warden, standings) =
-            (Crew::start(&pool, threads), Warden::start(&pool), Standings::default());
-        let mut mirror = Mirror { args, crew, warden, depth, mark, has_claimed: false, standings };
-        let Start::Resume(bookmark) = start else { return Ok((mirror, None)) };
-        (mirror.mark.stage, mirror.standings) = (Stage::Ended(None), Standings::without_a_snapshot());
-        ensure!(mirror.claim()? == Start::Resume(bookmark.clone()), ENDED);
-        Ok((mirror, Some(bookmark)))
-    }
-
-    fn claim(&mut self) -> Result<Start> {
-        let (mark, replaces) = (self.mark.clone(), self.args.replace);
-        self.has_claimed = true;
-        self.crew.run(async move |server| mark.claim(&server, replaces).await)
+    pub fn new(tenure: &'a Tenure, shard: Option<Arc<Shard>>) -> Mirror<'a> {
+        let standings =
+            if tenure.has_moved() { Standings::without_a_snapshot() } else { Standings::default() };
+        Mirror { tenure, shard, has_loaded: false, standings }
     }
 
     /// The pool's time, by the earliest clock that may be right.
     pub fn unix_ms(&self) -> Result<u64> {
-        self.crew.run(async |server| Ok(server.pool_time().earliest_ms()))
-    }
-
-    /// Then the pool may come into use, and takes only writes that look at the mark.
-    pub fn has_moved(&self) -> bool {
-        self.mark.stage != Stage::Copying
-    }
-
-    /// Ends the move, with the pool at this place. It fails if anybody else has written to the pool.
-    pub fn end(&self, at: Bookmark) -> Result<()> {
-        let is_exact = self.standings.stale_keys() == 0 && !self.standings.have_expiring_fields();
-        self.warden
-            .declare(Mark { stage: Stage::Ended(is_exact.then_some(at)), ..self.mark.clone() })
-            .map(drop)
+        self.tenure.crew.run(async |server| Ok(server.pool_time().earliest_ms()))
     }
 
     /// A snapshot that is unfit changes nothing.
-    pub fn load(&mut self, history: &str, file: std::fs::File) -> Result<()> {
-        let snapshot = Snapshot::survey(self.args, file)?;
-        self.mark.history = history.into();
-        let mut may_have_keys = self.has_claimed || self.claim()? == Start::Load { may_have_keys: true };
-        self.unfenced(|curfew| {
+    pub fn load(&mut self, history: Option<&str>, file: std::fs::File) -> Result<()> {
+        let (Tenure { args, .. }, shard) = (self.tenure, self.shard.as_deref());
+        let snapshot = Snapshot::survey(args, file, shard)?;
+        // A cluster is known by its first shard, which has the hash slot of the empty key.
+        history.filter(|_| shard.is_none_or(|it| it.has(b""))).inspect(|it| self.tenure.note_history(it));
+        let mut may_have_keys =
+            self.tenure.claim()? != Start::Load { may_have_keys: false } || self.has_loaded;
+        self.has_loaded = true;
+        self.tenure.unfenced(|curfew| {
             outlasting_outages(|| {
-                snapshot.load(self.args, std::mem::replace(&mut may_have_keys, true), &curfew)
+                snapshot.load(args, shard, std::mem::replace(&mut may_have_keys, true), &curfew)
             })
         })?;
         self.standings.begin_anew(snapshot.fleeting);
@@ -108,44 +76,51 @@ impl<'a> Mirror<'a> {
 
     pub fn flush(&mut self) -> Result<()> {
         self.standings.note_flush();
-        self.unfenced_on_one_thread(async |server| delete_unless(&server, |_| false).await)
+        let shard = self.shard.clone();
+        self.unfenced_on_one_thread(async move |server| {
+            delete_unless(&server, shard.as_deref(), |_| false).await
+        })
     }
 
-    fn unfenced<T>(&self, work: impl FnOnce(Curfew) -> Result<T>) -> Result<T> {
-        ensure!(!self.has_moved(), ENDED);
-        self.warden.unfenced(&self.mark, work)
+    /// Stale keys that one transaction of the source can dump.
+    pub fn keys_to_fetch(&self) -> Vec<Bytes> {
+        let mut keys = self.standings.keys_to_fetch();
+        let slot = self.shard.as_ref().and(self.standings.oldest_stale()).map(|key| HashSlot::of(key));
+        keys.retain(|key| slot.is_none_or(|slot| HashSlot::of(key) == slot));
+        keys
     }
 
     fn unfenced_on_one_thread(
         &self,
         work: impl AsyncFnOnce(Server) -> Result<()> + Clone + Send + 'static,
     ) -> Result<()> {
-        self.unfenced(|curfew| {
+        self.tenure.unfenced(|curfew| {
             outlasting_outages(|| {
                 let (work, curfew) = (work.clone(), curfew.clone());
-                self.crew.run(async |server| work(server.with_curfew(Some(curfew))).await)
+                self.tenure.crew.run(async |server| work(server.with_curfew(Some(curfew))).await)
             })
         })
     }
 
     /// One transaction after another, so that the pool is always as the source once was. The units begin at `offset`.
     pub fn apply_in_order(&mut self, units: Vec<Unit>, offset: u64) -> Result<()> {
-        let (group, mark) = (self.group(units), self.mark.clone());
-        let standings = self.crew.run(async move |server| steps::apply(&server, group, Some(&mark)).await)?;
+        let (group, mark) = (self.group(units), self.tenure.mark());
+        let standings =
+            self.tenure.crew.run(async move |server| steps::apply(&server, group, Some(&mark)).await)?;
         self.standings.note(standings, offset);
         Ok(())
     }
 
     /// All at once, but for units that share a key.
     pub fn apply_in_haste(&mut self, units: Vec<Unit>, offset: u64) -> Result<()> {
-        let (threads, depth) = (self.crew.threads(), self.depth);
+        let (threads, depth) = (self.tenure.crew.threads(), self.tenure.depth);
         let mut shares = Vec::from_iter((0..threads).map(|_| Vec::new()));
         for group in unrelated(units).map(|units| self.group(units)) {
             let slot = HashSlot::of(&group.keys[0].0);
             shares[slot.index() * threads / HashSlot::COUNT].push((slot, group));
         }
         let begin = |(thread, mut share): (usize, Vec<(HashSlot, Group)>), curfew: Curfew| {
-            self.crew.begin(thread, async move |server| {
+            self.tenure.crew.begin(thread, async move |server| {
                 let server = server.with_curfew(Some(curfew));
                 // Neighbours share their boxes, and so their frames.
                 share.sort_unstable_by_key(|&(slot, _)| slot);
@@ -153,7 +128,7 @@ impl<'a> Mirror<'a> {
                 calls.buffer_unordered(depth).try_concat().await
             })
         };
-        let standings = self.unfenced(|curfew| {
+        let standings = self.tenure.unfenced(|curfew| {
             let ends = Vec::from_iter(shares.into_iter().enumerate().map(|it| begin(it, curfew.clone())));
             ends.into_iter().map(|end| end()).collect::<Result<Vec<_>>>()
         })?;
@@ -164,15 +139,28 @@ impl<'a> Mirror<'a> {
     /// All units before the dumps must have been applied, and none after them.
     pub fn repair(&mut self, mut dumps: Vec<Dump>) -> Result<()> {
         dumps.retain(|dump| self.standings.is_stale(&dump.key));
-        let (mark, leaves_out) = (self.mark.clone(), self.args.leave_out_unfit);
-        let (standings, rest) =
-            self.crew.run(async move |server| repair::repair(&server, dumps, &mark, leaves_out).await)?;
+        let standings = self.store_all(dumps)?;
+        self.standings.note_repairs(standings);
+        Ok(())
+    }
+
+    /// For a follower that repeats no writes, and so needs no standings.
+    pub fn store(&mut self, dumps: Vec<Dump>) -> Result<()> {
+        self.standings.note_flush();
+        if dumps.is_empty() { Ok(()) } else { self.store_all(dumps).map(drop) }
+    }
+
+    fn store_all(&self, dumps: Vec<Dump>) -> Result<Vec<(Bytes, Standing)>> {
+        let (mark, leaves_out) = (self.tenure.mark(), self.tenure.args.leave_out_unfit);
+        let (standings, rest) = self
+            .tenure
+            .crew
+            .run(async move |server| repair::repair(&server, dumps, &mark, leaves_out).await)?;
         if !rest.is_empty() {
             let rest = Arc::new(rest);
             self.unfenced_on_one_thread(async move |server| repair::import(&server, &rest).await)?;
         }
-        self.standings.note_repairs(standings);
-        Ok(())
+        Ok(standings)
     }
 
     fn group(&mut self, units: Vec<Unit>) -> Group {

@@ -19,28 +19,36 @@
 //! | `course`, `follower` | Decide what comes next, say how far the pool is, and when the move is over. |
 //! | `mirror`, `standings`, `crew` | Keep the standing of each key, and share the work out. |
 //! | `snapshot`, `repair`, `steps`, `group` | Write to the pool. |
-//! | `mark`, `warden` | Say who may write to it, and stop all others. |
+//! | `mark`, `tenure`, `warden` | Say who may write to it, and stop all others. |
 //! | `feed`, `units`, `acknowledge` | Act as the source's replica. |
-//! | `primary`, `source`, `wire` | Ask it questions. |
+//! | `scanner`, `events` | Take the place of those, and of `follower`, where the source forbids that. |
+//! | `primary`, `source`, `cluster`, `login`, `wire` | Ask it questions. |
 
 mod acknowledge;
 mod args;
+mod cluster;
 mod course;
 mod crew;
+mod events;
 mod feed;
 mod follower;
 mod group;
+mod login;
 mod mark;
 mod mirror;
 mod primary;
 mod repair;
+mod scanner;
 mod snapshot;
 mod source;
 mod standings;
 mod steps;
+mod tenure;
 mod units;
 mod warden;
 pub mod wire;
 
 pub use self::args::FollowArgs;
 pub use self::course::run;
+pub use self::login::Login;
+pub use self::source::{Connection, Source, is_lasting, refusal};

@@ -14,18 +14,20 @@ use super::source::{Connection, Dump, Position, Source, State, is_lasting};
 
 const CHAIN_LENGTH_MAX: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+const WATCH_SLOTS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Primary {
     source: Source,
-    /// By address.
-    connections: HashMap<String, Connection>,
+    /// By address. `None` is the source, which for a shard may be any of its nodes.
+    connections: HashMap<Option<String>, Connection>,
     /// If the last question has failed: when to ask again, and the reason.
     failure: Option<(Instant, String)>,
+    slots_seen_at: Instant,
 }
 
 impl Primary {
     pub fn of(source: Source) -> Primary {
-        Primary { source, connections: HashMap::new(), failure: None }
+        Primary { source, connections: HashMap::new(), failure: None, slots_seen_at: Instant::now() }
     }
 
     /// `None` while it is out of reach.
@@ -33,11 +35,28 @@ impl Primary {
         self.attempt(|it| Ok(it.find()?.1))
     }
 
+    /// One that is its caller's own. `None` while it is out of reach.
+    pub fn connect(&mut self) -> Result<Option<Connection>> {
+        self.attempt(|it| {
+            let address = it.find()?.0;
+            Ok(it.connections.remove(&address).expect("it has just answered"))
+        })
+    }
+
+    /// Fails soon after a shard's slots have begun to move. Every other question notices that too.
+    pub fn watch_slots(&mut self) -> Result<()> {
+        if self.source.shard.is_some() && self.slots_seen_at.elapsed() > WATCH_SLOTS_EVERY {
+            self.state()?;
+            self.slots_seen_at = Instant::now();
+        }
+        Ok(())
+    }
+
     /// What these keys held at one position. `None` while it is out of reach.
     pub fn dump(&mut self, keys: impl FnOnce() -> Vec<Bytes>) -> Result<Option<(Position, Vec<Dump>)>> {
         let dumped = self.attempt(|it| {
             let (address, keys) = (it.find()?.0, keys());
-            it.ask(&address, |connection| connection.dump(keys.clone()))
+            it.ask(&address, |connection| connection.dump(&keys))
         })?;
         Ok(dumped.filter(|(state, _)| state.primary.is_none()).map(|(state, dumps)| (state.position, dumps)))
     }
@@ -69,31 +88,36 @@ impl Primary {
     }
 
     /// Each time from the source on, for that may have been promoted, or been given another primary.
-    fn find(&mut self) -> Result<(String, State)> {
-        let mut address = self.source.address.clone();
+    fn find(&mut self) -> Result<(Option<String>, State)> {
+        let (mut address, shard) = (None, self.source.shard.clone());
         for _ in 0..CHAIN_LENGTH_MAX {
-            match self.ask(&address, Connection::state)? {
-                State { primary: Some(next), .. } => address = next,
+            match self.ask(&address, |connection| connection.state_as(shard.as_deref()))? {
+                State { primary: next @ Some(_), .. } => address = next,
                 state => return Ok((address, state)),
             }
         }
         bail!("its chain of replicas leads to no primary")
     }
 
-    fn ask<T>(&mut self, address: &str, question: impl Fn(&mut Connection) -> io::Result<T>) -> Result<T> {
+    fn ask<T>(
+        &mut self,
+        address: &Option<String>,
+        question: impl Fn(&mut Connection) -> io::Result<T>,
+    ) -> Result<T> {
         let mut ask_on = |mut connection| question(&mut connection).map(|answer| (answer, connection));
         let (answer, connection) = match self.connections.remove(address).map(&mut ask_on) {
             Some(Ok(done)) => done,
             // The server may have closed one that was idle.
-            _ => Source { address: address.into(), ..self.source.clone() }
-                .connect()
-                .and_then(ask_on)
-                .with_context(|| {
-                    let role = if address == self.source.address { "the source" } else { "its primary" };
-                    format!("cannot ask {role} at {address}")
-                })?,
+            _ => {
+                let connection =
+                    address.as_ref().map_or_else(|| self.source.connect(), |it| self.source.connect_to(it));
+                connection.and_then(ask_on).with_context(|| match address {
+                    Some(address) => format!("cannot ask its primary at {address}"),
+                    None => format!("cannot ask the source at {}", self.source.address),
+                })?
+            }
         };
-        self.connections.insert(address.into(), connection);
+        self.connections.insert(address.clone(), connection);
         Ok(answer)
     }
 }

@@ -29,12 +29,10 @@ pub async fn repair(
 ) -> Result<(Vec<(Bytes, Standing)>, Rest)> {
     let (mut units, mut fit, mut standings) = (Vec::new(), foldhash::HashMap::default(), Vec::new());
     for Dump { key, payload, expires_at_ms } in dumps {
-        let name = key.escape_ascii();
         let mut unit = deletion(&key);
         let mut standing = Standing::Sure;
         if let Some(payload) = payload {
-            let value = rdb::restore(&payload, &mut rdb::Room(u64::MAX)).and_then(Result::ok);
-            let value = value.with_context(|| format!("cannot read what DUMP gives for \"{name}\""))?;
+            let value = value_in(&key, &payload)?;
             standing = Standing::of(&value, expires_at_ms);
             match backup::records(&key, expires_at_ms, value) {
                 Ok(records) => {
@@ -42,8 +40,7 @@ pub async fn repair(
                     fit.insert(key.clone(), records);
                 }
                 Err(kind) => {
-                    ensure!(leaves_out, "a pool cannot hold \"{name}\" ({kind}); see --leave-out-unfit");
-                    say!("cannot take \"{name}\" ({kind})")?;
+                    leave_out(&key, kind, leaves_out)?;
                     standing = Standing::FLEETING;
                 }
             }
@@ -54,6 +51,18 @@ pub async fn repair(
     let outcome = steps::apply(server, Group::new(units, |_| Standing::Sure), Some(mark)).await?;
     let stale = outcome.into_iter().filter(|&(_, standing)| standing == Standing::Stale);
     Ok((standings, stale.map(|(key, _)| (key.clone(), fit.remove(&key).unwrap_or_default())).collect()))
+}
+
+pub fn value_in(key: &[u8], payload: &[u8]) -> Result<rdb::Value> {
+    let value = rdb::restore(payload, &mut rdb::Room(u64::MAX)).and_then(Result::ok);
+    value.with_context(|| format!("cannot read what DUMP gives for \"{}\"", key.escape_ascii()))
+}
+
+/// For a key of a `kind` that a pool cannot hold.
+pub fn leave_out(key: &[u8], kind: &str, may: bool) -> Result<()> {
+    let name = key.escape_ascii();
+    ensure!(may, "a pool cannot hold \"{name}\" ({kind}); see --leave-out-unfit");
+    say!("cannot take \"{name}\" ({kind})")
 }
 
 /// For what is too large for RESTORE, or has ended unknown.

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{BufReader, Seek};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use client::Server;
 use client::internal::Curfew;
@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::args::FollowArgs;
+use super::cluster::{RESHARDED, Shard};
 use super::standings::Standing;
 use crate::backup::calls::{CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX};
 use crate::backup::{self, Source};
@@ -29,7 +30,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// It changes nothing.
-    pub fn survey(args: &FollowArgs, file: File) -> Result<Snapshot> {
+    pub fn survey(args: &FollowArgs, file: File, shard: Option<&Shard>) -> Result<Snapshot> {
         let mut source = Source::of(file.try_clone()?)?;
         (source.replaces_with_expired, source.is_for_follow) = (true, true);
         let count = backup::name_unfit_keys(&mut source, args.leave_out_unfit)?;
@@ -41,6 +42,7 @@ impl Snapshot {
             if database != 0 || !client::Database::is_bare(&name) {
                 continue;
             }
+            ensure!(shard.is_none_or(|shard| shard.has(&name)), RESHARDED);
             let (key, mut standing) = (Bytes::from(name), Standing::of(&value, expires_at_ms));
             match backup::records(&key, expires_at_ms, value) {
                 Ok(records) => snapshot.held.extend(records.first().map(|_| snapshot.digest(&key))),
@@ -56,23 +58,36 @@ impl Snapshot {
     }
 
     /// If it fails, it can be run again.
-    pub fn load(&self, args: &FollowArgs, may_have_keys: bool, curfew: &Curfew) -> Result<()> {
+    pub fn load(
+        &self,
+        args: &FollowArgs,
+        shard: Option<&Shard>,
+        may_have_keys: bool,
+        curfew: &Curfew,
+    ) -> Result<()> {
         if may_have_keys {
             args.common.pool.with_server(async |server| {
                 let server = server.with_timeout(CALL_TIME_MAX).with_curfew(Some(curfew.clone()));
-                delete_unless(&server, |key| self.held.contains(&self.digest(key))).await
+                delete_unless(&server, shard, |key| self.held.contains(&self.digest(key))).await
             })?;
         }
         backup::load(&args.common, &self.source, self.count, None, None, Some(curfew.clone()))
     }
 }
 
-pub async fn delete_unless(server: &Server, stays: impl Fn(&[u8]) -> bool) -> Result<()> {
+/// It leaves the keys of other shards alone.
+pub async fn delete_unless(
+    server: &Server,
+    shard: Option<&Shard>,
+    stays: impl Fn(&[u8]) -> bool,
+) -> Result<()> {
     let mut cursor = Some(0);
     while let Some(at) = cursor {
         let (next, keys) = patiently(|| server.scan(at, 4096)).await?;
         let delete = async |key: &Bytes| patiently(|| server.delete(key.clone())).await.map(drop);
-        let deletes = stream::iter(keys.iter().filter(|key| !stays(key))).map(delete);
+        let deletes =
+            stream::iter(keys.iter().filter(|key| shard.is_none_or(|it| it.has(key)) && !stays(key)))
+                .map(delete);
         deletes.buffer_unordered(CALLS_IN_FLIGHT_MAX).try_collect::<()>().await?;
         cursor = (next != 0).then_some(next);
     }

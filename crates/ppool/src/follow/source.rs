@@ -2,24 +2,46 @@
 
 use std::io::{self, BufReader, ErrorKind, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use replica::ClockConfig;
 use serde::{Deserialize, Serialize};
+use socket2::Socket;
 
+use super::cluster::{self, Shard};
+use super::login::Tls;
 use super::wire::{Reply, Wire, nonsense, number, put_command};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// Redis's own default. A source that has no writes sends a PING every ten seconds.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Errors that end by themselves.
-const PASSING: [&str; 5] = ["LOADING", "BUSY", "NOMASTERLINK", "MASTERDOWN", "ERR max number of clients"];
+const PASSING: [&str; 12] = [
+    "LOADING",
+    "BUSY",
+    "NOMASTERLINK",
+    "MASTERDOWN",
+    "ERR max number of clients",
+    "MOVED",
+    "ASK",
+    "TRYAGAIN",
+    "CLUSTERDOWN",
+    "UNAVAILABLE",
+    "UNKNOWN",
+    "OOM",
+];
+const KEYS_PER_SCAN: &[u8] = b"512";
 
 #[derive(Clone)]
 pub struct Source {
     pub address: String,
     pub user: Option<String>,
     pub password: Option<String>,
+    pub tls: Option<Tls>,
+    /// If it is one shard of a cluster, any of whose nodes will do.
+    pub shard: Option<Arc<Shard>>,
 }
 
 /// A place in a source's writes.
@@ -50,6 +72,20 @@ pub struct State {
     /// It waits for its replicas, and will then exit.
     pub is_shutting_down: bool,
     pub unix_ms: Option<u64>,
+    pub is_in_cluster: bool,
+    pub has_other_databases: bool,
+}
+
+impl State {
+    /// The pool's time was `asked_at_ms` before the server was asked.
+    pub fn check_clock(&self, asked_at_ms: u64) -> anyhow::Result<()> {
+        let behind = Duration::from_millis(self.unix_ms.map_or(0, |ms| asked_at_ms.saturating_sub(ms)));
+        anyhow::ensure!(
+            behind <= ClockConfig::default().tolerance,
+            "its clock is {behind:.1?} behind the pool's, so keys would expire here too early; set the clocks right"
+        );
+        Ok(())
+    }
 }
 
 /// What a key held.
@@ -60,11 +96,19 @@ pub struct Dump {
     pub expires_at_ms: Option<u64>,
 }
 
-pub struct Connection(pub Wire<BufReader<TcpStream>>);
+pub struct Connection(pub Wire<BufReader<Socket>>);
 
 /// Whether another try would end in the same way.
 pub fn is_lasting(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidData | ErrorKind::StorageFull)
+}
+
+/// For an error that a server has answered.
+pub fn refusal(text: &str) -> io::Error {
+    let passes = PASSING.iter().any(|start| text.starts_with(start));
+    let advice = if text.starts_with("NOAUTH") { " Use --password-file." } else { "" };
+    let kind = if passes { ErrorKind::ResourceBusy } else { ErrorKind::PermissionDenied };
+    io::Error::new(kind, format!("it answers: {text}{advice}"))
 }
 
 impl Source {
@@ -81,13 +125,39 @@ impl Source {
         }
     }
 
+    /// The sources that have all its keys between them: itself, or each shard of its cluster.
+    pub fn shards(self, state: &State) -> io::Result<Vec<Source>> {
+        if !state.is_in_cluster {
+            return Ok(vec![self]);
+        }
+        let shards = cluster::shards(&self.connect()?.cluster_nodes()?, &self.address)?;
+        let source = |shard: Arc<Shard>| Source {
+            address: shard.nodes[0].clone(),
+            shard: Some(shard),
+            ..self.clone()
+        };
+        Ok(shards.into_iter().map(source).collect())
+    }
+
     pub fn connect(&self) -> io::Result<Connection> {
+        let replicas = self.shard.iter().flat_map(|shard| &shard.nodes[1..]);
+        replicas.fold(self.connect_to(&self.address), |so_far, other| {
+            so_far.or_else(|first| self.connect_to(other).or(Err(first)))
+        })
+    }
+
+    /// To just that server, with the same password.
+    pub fn connect_to(&self, address: &str) -> io::Result<Connection> {
         let mut stream = Err(ErrorKind::NotFound.into());
-        for address in self.address.to_socket_addrs()? {
+        for address in address.to_socket_addrs()? {
             stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX));
         }
         let stream = stream?;
         stream.set_nodelay(true)?;
+        let stream = match &self.tls {
+            Some(tls) => tls.over(stream, address)?,
+            None => stream.into(),
+        };
         stream.set_read_timeout(Some(SILENCE_MAX))?;
         stream.set_write_timeout(Some(SILENCE_MAX))?;
         let mut connection = Connection(Wire::new(BufReader::with_capacity(256 << 10, stream)));
@@ -100,17 +170,15 @@ impl Source {
 }
 
 impl Connection {
-    pub fn stream(&self) -> &TcpStream {
+    pub fn stream(&self) -> &Socket {
         self.0.input.get_ref()
     }
 
-    fn reply(&mut self) -> io::Result<Reply> {
-        let reply = self.0.reply()?;
-        let Reply::Error(text) = reply else { return Ok(reply) };
-        let passes = PASSING.iter().any(|start| text.starts_with(start));
-        let advice = if text.starts_with("NOAUTH") { " Use --password-file." } else { "" };
-        let kind = if passes { ErrorKind::ResourceBusy } else { ErrorKind::PermissionDenied };
-        Err(io::Error::new(kind, format!("it answers: {text}{advice}")))
+    pub fn reply(&mut self) -> io::Result<Reply> {
+        match self.0.reply()? {
+            Reply::Error(text) => Err(refusal(&text)),
+            reply => Ok(reply),
+        }
     }
 
     pub fn call(&mut self, words: &[&[u8]]) -> io::Result<Reply> {
@@ -132,32 +200,74 @@ impl Connection {
         self.call(&[b"INFO"]).and_then(state_in)
     }
 
+    /// The same for a server that should be the primary of a `shard`, if there is one. It fails if its slots have moved.
+    pub fn state_as(&mut self, shard: Option<&Shard>) -> io::Result<State> {
+        let state = self.state()?;
+        shard
+            .filter(|_| state.primary.is_none())
+            .map_or(Ok(()), |shard| shard.check(&self.cluster_nodes()?))?;
+        Ok(state)
+    }
+
+    fn cluster_nodes(&mut self) -> io::Result<String> {
+        let Reply::Bulk(table) = self.call(&[b"CLUSTER", b"NODES"])? else { return Err(nonsense()) };
+        Ok(String::from_utf8_lossy(&table).into())
+    }
+
+    /// A server that has the command complains of its missing arguments.
+    pub fn has_psync(&mut self) -> io::Result<bool> {
+        match self.call(&[b"PSYNC"]) {
+            Err(error) if !is_lasting(&error) => Err(error),
+            reply => Ok(reply.is_err_and(|error| error.to_string().contains("wrong number of arguments"))),
+        }
+    }
+
     /// The keys that a command names.
     pub fn keys_of(&mut self, command: &[Bytes]) -> io::Result<Vec<Bytes>> {
         let words = [&b"COMMAND"[..], b"GETKEYS"].into_iter().chain(command.iter().map(|word| &word[..]));
-        let Reply::Array(count) = self.call(&Vec::from_iter(words))? else { return Err(nonsense()) };
+        let reply = self.call(&Vec::from_iter(words))?;
+        self.words_in(reply)
+    }
+
+    /// The next cursor, and some keys.
+    pub fn scan(&mut self, cursor: &[u8]) -> io::Result<(Bytes, Vec<Bytes>)> {
+        self.call(&[b"SCAN", cursor, b"COUNT", KEYS_PER_SCAN])?;
+        let (Reply::Bulk(next), keys) = (self.reply()?, self.reply()?) else { return Err(nonsense()) };
+        Ok((next, self.words_in(keys)?))
+    }
+
+    fn words_in(&mut self, array: Reply) -> io::Result<Vec<Bytes>> {
+        let Reply::Array(count) = array else { return Err(nonsense()) };
         (0..count)
-            .map(|_| if let Reply::Bulk(key) = self.reply()? { Ok(key) } else { Err(nonsense()) })
+            .map(|_| if let Reply::Bulk(word) = self.reply()? { Ok(word) } else { Err(nonsense()) })
             .collect()
     }
 
-    /// What these keys held in one state.
-    pub fn dump(&mut self, keys: Vec<Bytes>) -> io::Result<(State, Vec<Dump>)> {
+    /// What these keys held in one state. In a cluster they must share their hash slot.
+    pub fn dump(&mut self, keys: &[Bytes]) -> io::Result<(State, Vec<Dump>)> {
         let tells_deadlines = self.takes(&[b"PEXPIRETIME", &keys[0]])?;
         let mut request = Vec::new();
         put_command(&mut request, &[b"MULTI"]);
         put_command(&mut request, &[b"INFO", b"replication"]);
-        for key in &keys {
-            put_command(&mut request, &[b"DUMP", key]);
-            put_command(&mut request, &[if tells_deadlines { b"PEXPIRETIME" } else { b"PTTL" }, key]);
-        }
-        put_command(&mut request, &[b"TIME"]);
+        ask_for_dumps(&mut request, keys, tells_deadlines);
         put_command(&mut request, &[b"EXEC"]);
         self.stream().write_all(&request)?;
-
         while !matches!(self.reply()?, Reply::Array(_)) {}
-        let (state, mut dumps) = (state_in(self.reply()?)?, Vec::new());
-        for key in keys {
+        Ok((state_in(self.reply()?)?, self.read_dumps(keys, tells_deadlines)?))
+    }
+
+    /// What each of these keys held at some time. One that is being written may come with the deadline of its next value.
+    pub fn dump_each(&mut self, keys: &[Bytes]) -> io::Result<Vec<Dump>> {
+        let Some(first) = keys.first() else { return Ok(Vec::new()) };
+        let (tells_deadlines, mut request) = (self.takes(&[b"PEXPIRETIME", first])?, Vec::new());
+        ask_for_dumps(&mut request, keys, tells_deadlines);
+        self.stream().write_all(&request)?;
+        self.read_dumps(keys, tells_deadlines)
+    }
+
+    fn read_dumps(&mut self, keys: &[Bytes], tells_deadlines: bool) -> io::Result<Vec<Dump>> {
+        let mut dumps = Vec::new();
+        for key in keys.iter().cloned() {
             let payload = if let Reply::Bulk(payload) = self.reply()? { Some(payload) } else { None };
             let Reply::Line(time) = self.reply()? else { return Err(nonsense()) };
             dumps.push(Dump {
@@ -174,8 +284,16 @@ impl Connection {
             let now_ms = number(seconds)? * 1000 + number(micros)?.div_ceil(1000);
             dumps.iter_mut().flat_map(|dump| &mut dump.expires_at_ms).for_each(|time| *time += now_ms);
         }
-        Ok((state, dumps))
+        Ok(dumps)
     }
+}
+
+fn ask_for_dumps(request: &mut Vec<u8>, keys: &[Bytes], tells_deadlines: bool) {
+    for key in keys {
+        put_command(request, &[b"DUMP", key]);
+        put_command(request, &[if tells_deadlines { b"PEXPIRETIME" } else { b"PTTL" }, key]);
+    }
+    put_command(request, &[b"TIME"]);
 }
 
 fn state_in(info: Reply) -> io::Result<State> {
@@ -184,11 +302,7 @@ fn state_in(info: Reply) -> io::Result<State> {
     let fields = || info.lines().filter_map(|line| line.split_once(':'));
     let field = |wanted| fields().find_map(|(name, value)| (name == wanted).then_some(value));
     let refuse = |why: &str| Err(io::Error::new(ErrorKind::InvalidData, why));
-    if field("cluster_enabled") == Some("1") {
-        return refuse(
-            "it is one node of a cluster, and has only some of the keys; import each shard's snapshot",
-        );
-    } else if field("slave_read_only") == Some("0") {
+    if field("slave_read_only") == Some("0") {
         return refuse(
             "it is a replica that takes writes of its own, and does not pass those on; follow its primary",
         );
@@ -209,5 +323,8 @@ fn state_in(info: Reply) -> io::Result<State> {
         slowest_replica: fields().filter_map(offset_of_replica).min(),
         is_shutting_down: field("shutdown_in_milliseconds").is_some(),
         unix_ms: field("server_time_usec").map(number).transpose()?.map(|micros| micros / 1000),
+        is_in_cluster: field("cluster_enabled") == Some("1"),
+        has_other_databases: fields()
+            .any(|(name, value)| name.starts_with("db") && name != "db0" && value.starts_with("keys=")),
     })
 }

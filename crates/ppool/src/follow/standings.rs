@@ -87,6 +87,10 @@ impl Standings {
         self.stale_by_age.first().map(|&(offset, _)| offset)
     }
 
+    pub fn oldest_stale(&self) -> Option<&Bytes> {
+        self.stale_by_age.first().map(|(_, key)| key)
+    }
+
     pub fn have_expiring_fields(&self) -> bool {
         self.fleeting.values().any(|&standing| standing != Standing::FLEETING)
     }

@@ -54,7 +54,7 @@ pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) 
     let _claim = directory.claim()?;
     let mut keeper = Keeper::resume(&directory, origin)?;
     let stop = Stop::on_signals()?;
-    let (cutter, mut pruner) = (Cutter::new(&args, &stop), None::<JoinHandle<()>>);
+    let (cutter, mut pruner) = (Cutter::new(&args, Some(&stop)), None::<JoinHandle<()>>);
     let Some(every) = every else {
         say!("{}", repeating(|| keeper.add_point(&cutter))?)?;
         return keeper

@@ -53,7 +53,7 @@ pub fn spawn_gateway(pool: &mut Pool, flags: &[&str]) -> String {
     address
 }
 
-fn port(address: &str) -> &str {
+pub fn port(address: &str) -> &str {
     address.rsplit(':').next().unwrap()
 }
 

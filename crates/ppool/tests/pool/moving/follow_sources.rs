@@ -7,7 +7,7 @@ use super::*;
 use crate::clocks::{HOUR_S, set_wrong_clock, with_wrong_clock};
 
 #[test]
-fn a_node_of_a_cluster_and_a_replica_with_writes_of_its_own_are_refused() {
+fn a_node_of_a_cluster_that_lacks_slots_and_a_replica_with_writes_of_its_own_are_refused() {
     let Some(mut pair) = any_pair() else { return };
     let (node, bus) = (free_address(), free_address());
     pair.start_server(

@@ -2,9 +2,11 @@
 
 mod backups;
 mod follow;
+mod follow_anywhere;
 mod follow_endings;
 mod follow_sources;
 mod follower;
+mod mirrors;
 mod sale;
 mod snapshots;
 

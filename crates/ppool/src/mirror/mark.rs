@@ -1,0 +1,224 @@
+//! The **mark**: a key on the target that says who writes to it, and how far that has come.
+//!
+//! Every transaction watches it, finds it as it was left, and changes it. So one whose answer was lost is never applied twice,
+//! and a mirror whose mark has been replaced or removed writes nothing more.
+
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::spool::{Batch, Command, commands_in};
+use super::{RETRY_AFTER, STOP_PATIENCE};
+use crate::follow::wire::{Reply, nonsense, put_command};
+use crate::follow::{Connection, Source, is_lasting, refusal};
+use crate::stop::Stop;
+
+pub const NAME: &str = "ppool-mirror";
+/// Few applications look there. A server that lacks it has the mark in database 0.
+const DATABASE: u64 = 15;
+
+/// Whether a key's name is that of a mark, or of a part that is stored beside one.
+pub fn is_own(name: &[u8]) -> bool {
+    name.strip_prefix(NAME.as_bytes()).is_some_and(|rest| rest.is_empty() || rest.starts_with(b":part:"))
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub pool: u64,
+    /// It is random, and new for each transaction.
+    pub step: u64,
+    /// The keys are the pool's at this time. `None` while they are of no one time.
+    pub instant: Option<String>,
+    /// The parts of a difference that are stored, and not yet applied.
+    pub parts: Range<u64>,
+    /// The time of that difference, once all its parts have been stored.
+    pub next_instant: Option<String>,
+}
+
+/// A way to the target that outlasts its connections.
+pub struct Session<'a> {
+    server: Source,
+    connection: Option<Connection>,
+    stop: &'a Stop,
+    /// How many of a pool's it has.
+    pub databases: u64,
+    /// The mark's.
+    pub database: u64,
+    /// As it was last read or written.
+    pub mark: Option<Mark>,
+}
+
+enum Outcome {
+    Done,
+    /// Somebody else has changed the mark.
+    Overtaken,
+    /// The transaction has run, but for a command with this error.
+    Torn(String),
+}
+
+impl<'a> Session<'a> {
+    /// Returns the target's `INFO` too. One that is out of reach now is taken for a wrong address.
+    pub fn open(server: Source, stop: &'a Stop) -> Result<(Session<'a>, String)> {
+        let open = || {
+            let mut connection = server.connect()?;
+            let Reply::Bulk(info) = connection.call(&[b"INFO"])? else { return Err(nonsense()) };
+            let mut databases = 1;
+            while databases <= DATABASE && connection.takes(&[b"SELECT", databases.to_string().as_bytes()])? {
+                databases += 1;
+            }
+            Ok((String::from_utf8_lossy(&info).into_owned(), databases))
+        };
+        let (info, databases) = open().with_context(|| format!("cannot use {}", server.address))?;
+        let database = if databases > DATABASE { DATABASE } else { 0 };
+        let mut session = Session { server, connection: None, stop, databases, database, mark: None };
+        ensure!(
+            !info.contains("cluster_enabled:1"),
+            "{session} is a node of a cluster; name a lone server, or a gateway without --cluster"
+        );
+        session.read_mark()?;
+        Ok((session, info))
+    }
+
+    pub fn read_mark(&mut self) -> Result<()> {
+        self.mark = self.patiently(mark_on)?;
+        Ok(())
+    }
+
+    /// Runs `work`, which may be repeated, until the target has answered. It begins in the mark's database, and must end there.
+    pub fn patiently<T>(&mut self, mut work: impl FnMut(&mut Connection) -> io::Result<T>) -> Result<T> {
+        let (mut said, mut stopped_at) = (String::new(), None);
+        loop {
+            let connection = self.connection.take().map_or_else(|| self.connect(), Ok);
+            let error = match connection.and_then(|mut it| work(&mut it).map(|output| (it, output))) {
+                Ok((connection, output)) => {
+                    self.connection = Some(connection);
+                    return Ok(output);
+                }
+                Err(error) => error,
+            };
+            let gives_up =
+                self.stop.is_asked() && stopped_at.get_or_insert_with(Instant::now).elapsed() > STOP_PATIENCE;
+            if is_lasting(&error) || gives_up {
+                return Err(error).with_context(|| format!("cannot write to {self}"));
+            } else if std::mem::replace(&mut said, error.to_string()) != said {
+                tracing::warn!("cannot write to {self}, trying again: {error}");
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn connect(&self) -> io::Result<Connection> {
+        let mut connection = self.server.connect()?;
+        connection.takes(&[b"CLIENT", b"PATIENT", b"ON"])?;
+        select(&mut connection, self.database).map(|()| connection)
+    }
+
+    /// Runs the commands once, in one transaction that leaves `next` as the mark. Returns false, and runs none, if somebody else
+    /// has changed the mark.
+    pub fn try_commit(&mut self, batch: &Batch, next: Option<Mark>) -> Result<bool> {
+        let next = next.map(|mark| Mark { step: rand::random(), ..mark });
+        let (request, count) = self.transaction(batch, next.as_ref())?;
+        let last = self.mark.clone();
+        let attempt = |connection: &mut Connection| {
+            connection.call(&[b"WATCH", NAME.as_bytes()])?;
+            match mark_on(connection)? {
+                found if found == last => execute(connection, &request, count),
+                found => connection
+                    .call(&[b"UNWATCH"])
+                    .map(|_| if found == next { Outcome::Done } else { Outcome::Overtaken }),
+            }
+        };
+        match self.patiently(attempt)? {
+            Outcome::Done => self.mark = next,
+            Outcome::Overtaken => return Ok(false),
+            Outcome::Torn(error) => {
+                self.mark = next.clone();
+                self.try_commit(
+                    &Batch::default(),
+                    next.map(|mark| Mark { instant: None, next_instant: None, ..mark }),
+                )?;
+                bail!("{self} has refused one command of a difference, so it is of no one instant: {error}");
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn commit(&mut self, batch: &Batch, next: Option<Mark>) -> Result<()> {
+        ensure!(
+            self.try_commit(batch, next)?,
+            "{self} has been promoted, taken by another mirror, emptied or put back, so this one has stopped"
+        );
+        Ok(())
+    }
+
+    /// Its bytes, and how many commands come before `EXEC`.
+    fn transaction(&self, batch: &Batch, mark: Option<&Mark>) -> Result<(Vec<u8>, usize)> {
+        let words = match mark {
+            Some(mark) => vec!["SET".into(), NAME.into(), serde_json::to_vec(mark)?.into()],
+            None => vec!["DEL".into(), NAME.into()],
+        };
+        let (mut request, mut count, mut selected) = (Vec::new(), 1, self.database);
+        put_command(&mut request, &[b"MULTI"]);
+        for command in commands_in(&batch.bytes[..]).chain([Ok(Command { database: self.database, words })]) {
+            let Command { database, words } = command?;
+            // A transaction would go on past a SELECT that fails.
+            ensure!(
+                database < self.databases,
+                "the pool has keys in database {database}, which {self} lacks"
+            );
+            if std::mem::replace(&mut selected, database) != database {
+                put_command(&mut request, &[b"SELECT", database.to_string().as_bytes()]);
+                count += 1;
+            }
+            put_command(&mut request, &Vec::from_iter(words.iter().map(|word| &word[..])));
+            count += 1;
+        }
+        put_command(&mut request, &[b"EXEC"]);
+        Ok((request, count))
+    }
+}
+
+impl std::fmt::Display for Session<'_> {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.server.address)
+    }
+}
+
+pub fn select(connection: &mut Connection, database: u64) -> io::Result<()> {
+    connection.call(&[b"SELECT", database.to_string().as_bytes()]).map(drop)
+}
+
+pub fn get(connection: &mut Connection, name: &str) -> io::Result<Option<Bytes>> {
+    Ok(if let Reply::Bulk(value) = connection.call(&[b"GET", name.as_bytes()])? { Some(value) } else { None })
+}
+
+fn mark_on(connection: &mut Connection) -> io::Result<Option<Mark>> {
+    let unknown =
+        |_| io::Error::new(ErrorKind::InvalidData, format!("its key {NAME} is not from this ppool's mirror"));
+    get(connection, NAME)?.map(|text| serde_json::from_slice(&text).map_err(unknown)).transpose()
+}
+
+fn execute(connection: &mut Connection, request: &[u8], count: usize) -> io::Result<Outcome> {
+    connection.stream().write_all(request)?;
+    for _ in 0..count {
+        connection.reply()?;
+    }
+    let (mut left, mut outcome) = match connection.0.reply()? {
+        Reply::Array(count) => (count, Outcome::Done),
+        Reply::Error(text) => return Err(refusal(&text)),
+        _ => return Err(io::Error::other("its mark was touched")),
+    };
+    while left > 0 {
+        left -= 1;
+        match connection.0.reply()? {
+            Reply::Array(more) => left += more,
+            Reply::Error(text) if matches!(outcome, Outcome::Done) => outcome = Outcome::Torn(text),
+            _ => {}
+        }
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,195 @@
+//! `follow` from a cluster, over TLS, and from a server that forbids `PSYNC`.
+
+use fabric::TlsFiles;
+use rustix::process::Signal;
+
+use super::follower::any_pair;
+use super::*;
+use crate::gateway::port;
+
+const EVENTS: [&str; 2] = ["--notify-keyspace-events", "KEA"];
+const NO_PSYNC: [&str; 3] = ["--rename-command", "PSYNC", ""];
+
+/// Three primaries, and last a replica of the first. The pair's address becomes that of the second.
+fn start_cluster(pair: &mut Pair) -> Vec<String> {
+    let nodes = Vec::from_iter((0..4).map(|_| (free_address(), free_address())));
+    let call =
+        |node: usize, command: &str| Redis::connect(&nodes[node].0).pipeline([words(command)]).remove(0);
+    for (number, (address, bus)) in nodes.iter().enumerate() {
+        let (name, bus) = (format!("node{number}"), port(bus).to_string());
+        let cluster = [
+            "--cluster-enabled",
+            "yes",
+            "--cluster-port",
+            &bus,
+            "--cluster-config-file",
+            &name,
+            "--dbfilename",
+            &format!("{name}.rdb"),
+        ];
+        pair.start_server(
+            &name,
+            address,
+            &[&cluster[..], &EVENTS, &["--cluster-node-timeout", "600000"]].concat(),
+        );
+        if let Some(slots) = ["0 5000", "5001 10000", "10001 16383"].get(number) {
+            assert!(call(number, &format!("CLUSTER ADDSLOTSRANGE {slots}")).is_ok());
+        }
+        call(number, &format!("CLUSTER SET-CONFIG-EPOCH {}", number + 1));
+        (0..number)
+            .for_each(|other| _ = call(other, &format!("CLUSTER MEET 127.0.0.1 {} {bus}", port(address))));
+    }
+    let say = |node, command| String::from_utf8(text(call(node, command))).unwrap();
+    eventually("the replica knows its primary", || {
+        call(3, &format!("CLUSTER REPLICATE {}", say(0, "CLUSTER MYID"))).is_ok()
+    });
+    let is_formed = |node| {
+        say(node, "CLUSTER INFO").contains("cluster_state:ok") && say(node, "CLUSTER NODES").contains("slave")
+    };
+    eventually("the cluster has formed", || {
+        (0..4).all(is_formed) && info(&nodes[0].0, "replication").contains("state=online")
+    });
+    pair.address = nodes[1].0.clone();
+    nodes.into_iter().map(|(address, _)| address).collect()
+}
+
+/// Each runs on the node that has its keys, and the others refuse it.
+fn tell_all(nodes: &[String], commands: &[Words]) {
+    nodes.iter().for_each(|node| _ = Redis::connect(node).pipeline(commands.to_vec()));
+}
+
+fn moves_in_from_a_cluster_through_a_failover(flags: &[&str]) {
+    let Some(mut pair) = any_pair() else { return };
+    let nodes = start_cluster(&mut pair);
+    tell_all(&nodes, &specimens(300));
+    pair.pool.run(&["put", "left over", "1"]);
+    let follower = pair.follow(&[flags, &["--replace"]].concat());
+    tell_all(&nodes, &traffic(1, 500));
+    // The pool copies such a key, and does not repeat its write.
+    let weighted =
+        (0..6).map(|it| format!("ZADD {{{it}}}a 0.1 m,ZUNIONSTORE {{{it}}}b 1 {{{it}}}a WEIGHTS 3"));
+    tell_all(&nodes, &Vec::from_iter(weighted.flat_map(|it| Vec::from_iter(it.split(',').map(words)))));
+    assert!(Redis::connect(&nodes[2]).call(&["FLUSHALL"]).is_ok());
+
+    pair.pool.kill("node0");
+    assert!(Redis::connect(&nodes[3]).call(&["CLUSTER", "FAILOVER", "TAKEOVER"]).is_ok());
+    tell_all(&nodes[1..], &traffic(2, 500));
+    follower.stop();
+    let theirs = nodes[1..].iter().flat_map(|node| contents(&mut Redis::connect(node))).collect();
+    assert_same(contents(&mut pair.pool.redis()), theirs);
+    refuses(&mut pair.follow_command(flags), "has ended");
+}
+
+#[test]
+fn a_cluster_is_followed_through_a_failover_and_the_flush_of_one_shard() {
+    moves_in_from_a_cluster_through_a_failover(&[]);
+}
+
+#[test]
+fn a_cluster_is_followed_without_psync_through_a_failover_and_the_flush_of_one_shard() {
+    moves_in_from_a_cluster_through_a_failover(&["--without-psync"]);
+}
+
+#[test]
+fn a_resharding_ends_the_move_with_an_error() {
+    let Some(mut pair) = any_pair() else { return };
+    let nodes = start_cluster(&mut pair);
+    let id = String::from_utf8(text(Redis::connect(&nodes[1]).call(&["CLUSTER", "MYID"]))).unwrap();
+    let set_slot = |words: &[&str]| {
+        assert!(Redis::connect(&nodes[2]).call(&[&["CLUSTER", "SETSLOT", "16000"], words].concat()).is_ok())
+    };
+    for flags in [&[][..], &["--without-psync"]] {
+        let follower = pair.follow(flags);
+        set_slot(&["MIGRATING", &id]);
+        follower.ends_with(2, "resharding");
+        set_slot(&["STABLE"]);
+    }
+}
+
+#[test]
+fn a_source_and_a_target_are_reached_over_tls_and_only_with_the_right_certificates() {
+    let Some(mut pair) = any_pair() else { return };
+    let [own, other] =
+        ["tls", "other"].map(|name| TlsFiles::generate(pair.pool.path(name).as_ref(), &[]).unwrap());
+    let [authority, certificate, key] =
+        [&own.authority, &own.certificate, &own.key].map(|it| it.to_str().unwrap());
+    let (plain, secure) = (free_address(), port(&free_address()).to_string());
+    let files = ["--tls-ca-cert-file", authority, "--tls-cert-file", certificate, "--tls-key-file", key];
+    pair.start_server(
+        "secure",
+        &plain,
+        &[&["--tls-port", &secure, "--tls-auth-clients", "no"], &files[..]].concat(),
+    );
+    pair.address = plain.clone();
+    pair.theirs().pipeline(specimens(300));
+
+    pair.address = format!("localhost:{secure}");
+    refuses(&mut pair.follow_command(&["--tls-ca", other.authority.to_str().unwrap()]), "certificate");
+    refuses(&mut pair.follow_command(&["--tls-ca", authority, "--tls-name", "elsewhere"]), "certificate");
+    refuses(&mut pair.follow_command(&["--tls-ca", key]), "has no certificate");
+    refuses(&mut pair.follow_command(&[]), "cannot follow");
+    assert_eq!(pair.pool.check()["keys"], 0);
+    let follower = pair.follow(&["--tls-ca", authority]);
+    Redis::connect(&plain).pipeline(traffic(1, 300));
+    follower.stop();
+    refuses(&mut ppool(&["promote", &pair.address, "--tls-ca", authority]), "is no mirror's copy");
+    pair.address = plain;
+    pair.assert_equal();
+}
+
+#[test]
+fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() {
+    for program in peers() {
+        let mut pair = Pair::start(&program);
+        pair.address = free_address();
+        pair.start_server("managed", &pair.address.clone(), &[&EVENTS[..], &NO_PSYNC].concat());
+        pair.theirs().pipeline(specimens(300));
+        let mut follower = pair.follow(&[]);
+        pair.theirs().pipeline(traffic(1, 500));
+        pair.tell("SET told 1");
+        eventually("an event has brought it", || {
+            pair.pool.redis().call(&["EXISTS", "told"]) == Reply::Integer(1)
+        });
+
+        follower.signal(Signal::STOP);
+        pair.tell("CLIENT KILL TYPE pubsub, DEL told, SET untold 1");
+        follower.signal(Signal::CONT);
+        follower.await_lines("caught up", 2);
+        assert_eq!(
+            items(pair.pool.redis().call(&["MGET", "told", "untold"])),
+            [Reply::Nil, Reply::text("1")]
+        );
+        // It has no event.
+        pair.tell("XACK x2 g 1-0");
+        follower.stop();
+        pair.assert_equal();
+    }
+}
+
+#[test]
+fn the_comparison_finds_all_that_had_no_event_and_writers_that_go_on() {
+    let Some(pair) = any_pair() else { return };
+    pair.tell("MSET same 1 changed 1 gone 1 timed 1");
+    let mut follower = pair.follow(&["--without-psync"]);
+    let is_over = std::sync::atomic::AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut theirs = pair.theirs();
+            while !is_over.load(std::sync::atomic::Ordering::Relaxed) {
+                theirs.call(&["INCR", "changed"]);
+            }
+        });
+        eventually("it is written", || pair.theirs().call(&["GET", "changed"]) != Reply::text("1"));
+        follower.signal(Signal::TERM);
+        eventually("it has ended", || follower.process.ended().unwrap().is_some());
+        is_over.store(true, std::sync::atomic::Ordering::Relaxed);
+    });
+    follower.ends_with(2, "still takes writes");
+
+    let follower = pair.follow(&["--without-psync"]);
+    pair.tell("SET changed 2, DEL gone, SADD new a b, EXPIRE timed 9000");
+    follower.stop();
+    pair.assert_equal();
+    pair.tell("SELECT 1, SET elsewhere 1");
+    refuses(&mut pair.follow_command(&["--without-psync", "--replace"]), "outside database 0");
+}
