@@ -40,3 +40,22 @@ The export took a step for each bucket, and read 8,192 slots to use 128. It now 
 
 The first difference verified three summaries for each bucket and asked the rules of agreement. With 4 million keys in 8 million buckets, on eight busy cores and without LTO, it took 1.9 s where the export took 3.6 to 5.3.
 It now first compares the ranks that the three slots state, with no checksum: noise does not hit a known rank three times.
+
+## Against the aims
+
+A release build on a quiet machine with 32 cores of an AMD EPYC. The pool had three boxes in memory and 10 million keys of 100 bytes in 20 million buckets. It shared eight cores with the export or the backup.
+Each run reached its time limit and left its pool behind, which may have slowed the second. A third, beside both, exported in 9 to 13 s and got no further.
+
+| | first run | second run | aim |
+|---|---|---|---|
+| an export of 1,297 MiB, three times | 5.9, 6.6, 6.7 s | 5.3, 7.0, 7.7 s | 10 s: met |
+| a full backup | 6.8 s | 6.7 s | |
+| a difference with nothing changed | 0.8 s | 1.9 s | |
+| with 1% changed: its bytes | 20.0 MiB, a 65th | the same | a twentieth: met |
+| its time, and that over the median export | 1.4 s, 0.21 | 2.0 s, 0.29 | a fifth: **missed** |
+| the sale at 100,000 calls a second: p99 of reads and writes | 1.4 and 2.3 ms | 1.3 and 2.3 ms | |
+| beside `--every 1`, on eight other cores, with pages of 512 buckets and 8,192 slots | 5.8 and 10.6 ms | 4.4 and 7.9 ms | twice: **missed** |
+
+A difference reads 1.9 GB of slots there, and waits a quarter of a second for its grace. Only a list of the changed buckets would remove the first.
+
+For the p99, pages now have 64 buckets and 1,024 slots while others write.

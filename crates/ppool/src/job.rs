@@ -97,7 +97,7 @@ impl Job {
     }
 
     /// Whether others are writing to the pool that it [watches](Job::run).
-    fn gives_way(&self) -> bool {
+    pub fn gives_way(&self) -> bool {
         self.began.elapsed() < Duration::from_millis(self.gives_way_until.load(Relaxed))
     }
 

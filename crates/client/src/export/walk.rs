@@ -18,6 +18,9 @@ use crate::types::Item;
 
 /// Of the buckets that need steps of their own, and may be large.
 const STEPS_AT_ONCE_MAX: usize = 128;
+/// So many slots cost a box about what one record does.
+const SLOTS_FOR_A_BUCKET: usize = 16;
+const SLOTS_MIN: usize = 1024;
 
 /// Some buckets of a partition, each with all that it had at the cut.
 pub struct Page {
@@ -97,7 +100,7 @@ impl Walk<'_> {
             }
         };
         self.at.bucket.index = end;
-        self.length = ((end - first) * 2).min(SLOTS_PER_PAGE_MAX);
+        self.length = (end - first) * 2;
         buckets.retain(|bucket| match &mut self.marks {
             Some(marks) => marks.note(bucket.index, bucket.mark),
             None => !bucket.items.is_empty(),
@@ -149,7 +152,11 @@ impl Walk<'_> {
         }
         let _admission = shared.admit()?;
         let known = |index| self.marks.as_ref().map_or(Mark::default(), |marks| marks.get(index));
-        let limits = (self.length.min(self.width() - first.index), depth.max(1));
+        let length =
+            self.length
+                .min(depth.saturating_mul(SLOTS_FOR_A_BUCKET).clamp(SLOTS_MIN, SLOTS_PER_PAGE_MAX as usize)
+                    as u32);
+        let limits = (length.min(self.width() - first.index), depth.max(1));
         let in_bulk = async |step: &Step| bulk::read(step, cut, wanted, limits, known).await;
         let mut run = Retry::new(&shared.node, first, deadline).run(in_bulk).await?;
         // The page ends before the first of those that are too many.

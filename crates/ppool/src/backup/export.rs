@@ -68,7 +68,7 @@ async fn read(hand: Hand<'_>, job: &Job, output: &Output<'_>) -> Result<()> {
                 }
                 written.is_ok()
             };
-            let outcome = walk.take(hand.depth, write).await;
+            let outcome = walk.take(hand.depth(), write).await;
             written?;
             goes_on = outcome?;
             job.count(keys);

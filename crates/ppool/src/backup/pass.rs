@@ -18,6 +18,8 @@ use crate::stop::Stop;
 
 /// The buckets that a thread reads at once. A call that comes behind them waits for all.
 const DEPTH: usize = 512;
+/// The same while others write. journal/differences-between-cuts.md has what it does to their latency.
+const DEPTH_BESIDE_WRITES: usize = 64;
 /// A pass that boxes have failed under begins again, so many times in all.
 const ATTEMPTS_MAX: u32 = 3;
 
@@ -32,7 +34,7 @@ pub struct Cutter<'a> {
 pub struct Hand<'a> {
     pub server: &'a Server,
     pub reader: Reader<'a>,
-    pub depth: usize,
+    depth: usize,
     job: &'a Job,
 }
 
@@ -91,6 +93,11 @@ impl<'a> Cutter<'a> {
 }
 
 impl Hand<'_> {
+    /// For the next page.
+    pub fn depth(&self) -> usize {
+        if self.job.gives_way() { self.depth.min(DEPTH_BESIDE_WRITES) } else { self.depth }
+    }
+
     /// One that no other thread has begun.
     pub fn next_partition(&self) -> Option<u32> {
         self.job.next_partition(self.server.node().geometry.partitions)
@@ -105,7 +112,7 @@ impl Hand<'_> {
     ) -> Result<()> {
         let mut marks = marks.try_lock().expect("a partition has one thread");
         let (mut walk, mut began) = (self.reader.changes(partition, &mut marks), Instant::now());
-        while let Some(page) = walk.page(self.depth).await? {
+        while let Some(page) = walk.page(self.depth()).await? {
             take(page)?;
             self.job.rest_after(began.elapsed()).await;
             began = Instant::now();
