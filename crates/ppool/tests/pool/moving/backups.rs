@@ -107,17 +107,29 @@ fn each_backup_restores_its_own_time_also_after_a_prune() {
     vault.assert_latest_is_equal();
 }
 
-#[test]
-fn a_difference_has_the_changes_of_a_large_collection_and_follows_a_doubling() {
-    let vault = Vault::start(&["--keys", "1024"]);
+/// A pool that is made for so many `keys`, with a list of 4 MB and one backup.
+fn with_a_ledger(keys: &str) -> Vault {
+    let vault = Vault::start(&["--keys", keys]);
     vault.tell((0..40).map(|_| [words("RPUSH ledger"), vec![vec![b'x'; 1000]; 100]].concat()));
     vault.pool.redis().write(0..500, 0, 100);
     vault.back_up();
+    vault
+}
+
+/// A bucket is copied whole, so the ledger's partition must have more buckets than that has nodes.
+#[test]
+fn a_difference_has_only_the_changes_of_a_large_collection() {
+    let vault = with_a_ledger("200000");
     vault.tell([words("RPUSH ledger last")]);
     vault.back_up();
     let [full, difference] = [0, 1].map(|it| fs::metadata(&vault.files()[it]).unwrap().len());
     assert!(full > 4_000_000 && difference < full / 10, "{full} and {difference}");
+    vault.assert_latest_is_equal();
+}
 
+#[test]
+fn differences_follow_a_doubling() {
+    let vault = with_a_ledger("1024");
     let buckets = || vault.pool.status()["buckets"].as_u64().unwrap();
     let (before, _backup) = (buckets(), vault.keep_backing_up(&[]));
     vault.pool.redis().write(500..before as u32 * 2, 0, 10);
