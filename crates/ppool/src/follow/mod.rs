@@ -22,7 +22,7 @@
 //! | `mark`, `tenure`, `warden` | Say who may write to it, and stop all others. |
 //! | `feed`, `units`, `acknowledge` | Act as the source's replica. |
 //! | `scanner`, `events` | Take the place of those, and of `follower`, where the source forbids that. |
-//! | `primary`, `source`, `cluster`, `login`, `wire` | Ask it questions. |
+//! | `primary`, `source`, `cluster`, `login`, `tls`, `wire` | Ask it questions. |
 
 mod acknowledge;
 mod args;
@@ -44,6 +44,7 @@ mod source;
 mod standings;
 mod steps;
 mod tenure;
+mod tls;
 mod units;
 mod warden;
 pub mod wire;

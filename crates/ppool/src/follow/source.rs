@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 
 use super::cluster::{self, Shard};
-use super::login::Tls;
+use super::tls::Tls;
 use super::wire::{Reply, Wire, nonsense, number, put_command};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
