@@ -58,4 +58,5 @@ Each run reached its time limit and left its pool behind, which may have slowed 
 
 A difference reads 1.9 GB of slots there, and waits a quarter of a second for its grace. Only a list of the changed buckets would remove the first.
 
-For the p99, pages now have 64 buckets and 1,024 slots while others write.
+For the p99, pages now have 64 buckets and 1,024 slots while others write. That was measured only once, and smaller: the dev profile, 1.5 million keys, 20,000 calls a second, and all on eight cores of a busy machine.
+The p99 of reads and writes was 2.9 and 5.6 ms beside `--every 1`. Alone it was 2.4 and 4.3 ms before that, and 1.7 and 2.8 ms after. So the aim counts as missed until the full run is repeated.
