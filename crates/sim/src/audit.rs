@@ -58,6 +58,8 @@ pub struct Auditor {
     /// While this is set, what is written or freed is not held against all live bytes, which takes too long in
     /// a full pool. Whoever sets it reads the values back, or has `check` do so.
     pub is_hasty: Cell<bool>,
+    /// Before then no box has been out for so long that a guest may go to the rack of another replica.
+    pub shares_racks_from: Cell<fabric::Time>,
     /// The boxes that have ever been given another disk.
     changed_disks: RefCell<BTreeSet<String>>,
     /// The highest seq that a box had of a bucket when it lost its disk.
@@ -103,6 +105,7 @@ impl Auditor {
             unprovable: RefCell::default(),
             one_lost: Cell::default(),
             is_hasty: Cell::default(),
+            shares_racks_from: Cell::default(),
             changed_disks: RefCell::default(),
             lost_seqs: RefCell::default(),
             birth_seqs: RefCell::default(),
@@ -211,7 +214,7 @@ impl Auditor {
         let mut shown = self.shown.borrow_mut();
         let before = shown.range(..version).next_back();
         if let Some(flaw) = map
-            .flaw(self.disks.may_keep_one.get())
+            .flaw(self.disks.may_keep_one.get(), self.world.now() >= self.shares_racks_from.get())
             .or_else(|| map.flaw_after(before?.1))
             .or_else(|| self.vetoes.flaw(&map, before?.1))
         {
@@ -417,7 +420,10 @@ impl Observer for Auditor {
                 self.metas.borrow_mut().insert(target.greeting().boot.0, sender.name.clone());
                 Ok(())
             }
-            (Verb::Cas { .. }, Place::SegmentWord { .. }) if self.is_foreign_meta(access) => {
+            (Verb::Cas { expected, new, .. }, Place::SegmentWord { .. })
+                if self.is_foreign_meta(access)
+                    && ![expected, new].into_iter().any(|it| is_a_servers(target, it)) =>
+            {
                 Err("sweeps a box that another meta has taken".into())
             }
             (Verb::Cas { new, .. }, Place::SegmentWord { segment }) => {
@@ -445,6 +451,15 @@ impl Observer for Auditor {
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
+}
+
+/// Whether a segment's word names a lease that a server has now. No sweep changes or writes such a word, but a meta's
+/// go-between takes room and gives it back like any server.
+fn is_a_servers(model: &ModelBox, word: u64) -> bool {
+    let Segment::Held(pass) = Segment::from_word(word) else { return false };
+    let is_servers_slot = (layout::SERVER_SLOTS_START..model.greeting().lease_slots).contains(&pass.slot);
+    let holder = || fabric::Pass { key: model.word(fabric::wire::lease_address(pass.slot)), ..pass };
+    is_servers_slot && Segment::Held(holder()).to_word() == word
 }
 
 /// A byte is live if a head reaches it, even a quarantined one, or would after a power loss.

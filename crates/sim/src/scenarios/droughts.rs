@@ -58,21 +58,29 @@ fn the_mender_stands_in_before_the_room_is_gone() {
     });
 }
 
-/// It waits for room that is on its way, and sleeps past its deadline between asking for meta's beat and seeing it.
+/// It waits for room that is on its way, and sleeps between asking for meta's beat and seeing that unchanged.
 #[test]
 fn a_server_does_not_take_its_own_pause_for_the_silence_of_meta() {
-    play_on_seeds(3, adjust, async |pool, caller| {
-        pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
-        let (looks, began) = (Cell::new(0), pool.world.now());
-        let sleeps = upon(pool, move |pool, access, _| {
-            let is_look = is_from(access, Role::Server) && access.verb.span().0 == Outlook::ADDRESS;
-            looks.update(|looks| looks + usize::from(is_look && pool.world.now() > began + ms(50)));
-            (looks.get() == 1).then(|| access.sender.pause_until(pool.world.now() + ms(400))).is_some()
+    // Otherwise its lease would be revoked, and its segments come back.
+    let adjust = |recipe: &mut Recipe| {
+        adjust(recipe);
+        (recipe.meta.grace_patience, recipe.client.timing.hang_up_after) = (ms(12_000), ms(3000));
+    };
+    for (pause, timeout) in [(400, 420), (400, 480), (1300, 2000)] {
+        play_on_seeds(3, adjust, async move |pool, caller| {
+            pool.network.boxes.iter().for_each(|model| hog(pool, &caller, model, |tier| tier > Tier::Put));
+            let (last_seen, began) = (Cell::new(0), pool.world.now());
+            let sleeps = upon(pool, move |pool, access, _| {
+                let is_look = is_from(access, Role::Server) && access.verb.span().0 == Outlook::ADDRESS;
+                let seen = access.target.word(Outlook::ADDRESS);
+                let strikes = is_look && last_seen.replace(seen) == seen && pool.world.now() > began + ms(50);
+                strikes.then(|| access.sender.pause_until(pool.world.now() + ms(pause))).is_some()
+            });
+            let hasty = caller.server.with_timeout(ms(timeout));
+            let (slept, put) = futures::join!(sleeps, hasty.put("key", "x"));
+            slept.and(require(put != Err(Error::Full), "a put is told that an empty pool is full"))
         });
-        let hasty = caller.server.with_timeout(ms(420));
-        let (slept, put) = futures::join!(sleeps, hasty.put("key", "x"));
-        slept.and(require(put != Err(Error::Full), "a put is told that an empty pool is full"))
-    });
+    }
 }
 
 /// Tiny values fill the pool, and every other one is deleted. That leaves holes which hold next to nothing.
@@ -81,20 +89,24 @@ fn the_room_of_tiny_values_that_are_deleted_comes_back() {
     let adjust = |recipe: &mut Recipe| {
         adjust(recipe);
         (recipe.meta.marks_max, recipe.client.tag_keys_max, recipe.mender.levels_max) = (100_000, 256, 0);
-        recipe.geometry.buckets_per_partition = 512;
-        recipe.region_bytes += 32 << 10;
+        recipe.geometry.buckets_per_partition = 1024;
+        recipe.region_bytes += 96 << 10;
     };
     play_on_seeds(2, adjust, async |pool, caller| {
         pool.auditor.is_hasty.set(true);
-        let keys = |tag: usize| (0..8).map(move |index| format!("{{{tag:04}}}{index}"));
-        let mut tags = 0;
-        while percent_live(pool) < 84 {
+        let keys = |tag: usize| ('A'..='X').map(move |letter| format!("{{{tag:04}}}{letter}"));
+        // A bucket has room for only two such tags.
+        let mut buckets = std::collections::BTreeSet::new();
+        let is_alone =
+            |tag: &usize| buckets.insert(pool.plan.geometry.locate(format!("{{{tag:04}}}").as_bytes()).0);
+        let mut tags = Vec::new();
+        for tag in (0..10_000).filter(is_alone).take_while(|_| percent_live(pool) < 89) {
             let put =
-                move |update: &mut Update| keys(tags).for_each(|key| update.put(&key, "seventeen bytes.."));
-            caller.server.update(keys(tags), put).await.map_err(|it| format!("the fill ends as {it:?}"))?;
-            tags += 1;
+                move |update: &mut Update| keys(tag).for_each(|key| update.put(&key, "seventeen bytes.."));
+            caller.server.update(keys(tag), put).await.map_err(|it| format!("the fill ends as {it:?}"))?;
+            tags.push(tag);
         }
-        for tag in 0..tags {
+        for &tag in &tags {
             let delete =
                 move |update: &mut Update| keys(tag).step_by(2).for_each(|key| _ = update.delete(&key));
             caller.server.update(keys(tag), delete).await.map_err(|it| format!("a delete ends as {it:?}"))?;
@@ -105,7 +117,7 @@ fn the_room_of_tiny_values_that_are_deleted_comes_back() {
             .put("large", vec![0; 8000])
             .await
             .map_err(|it| format!("a large put ends as {it:?}"))?;
-        for key in (0..tags).flat_map(|tag| keys(tag).skip(1).step_by(2)) {
+        for key in tags.into_iter().flat_map(|tag| keys(tag).skip(1).step_by(2)) {
             let value = caller.server.get(key).await.map_err(|it| it.to_string())?;
             require(
                 value.is_some_and(|it| it.value[..] == *b"seventeen bytes.."),
