@@ -56,7 +56,7 @@ pub fn name(
     Ok((bucket.expect("a call has a key"), named, untied))
 }
 
-/// Has `change` [go by](Update::go_by) a `naming`. Returns it as it was.
+/// Has `change` [go by](crate::Update::go_by) a `naming`. Returns it as it was.
 fn tie(change: &mut Change, naming: Rc<Naming>) -> Untied {
     let untied = Rc::new(RefCell::new(std::mem::replace(change, Box::new(|_| ()))));
     let (inner, naming) = (untied.clone(), Some(naming));

@@ -24,7 +24,7 @@ pub fn unreached(leader: &Leader, map: &Map) -> BoxSet {
     has_been_absent(leader, map, Duration::ZERO)
 }
 
-/// The boxes that the leader lacks, and for which no rack gets a second replica: others may reach them, or it is too soon.
+/// The boxes for which no rack gets a second replica: others may reach them, or it is too soon.
 /// A box has one word for the answers, so each speaks for its rack.
 pub async fn overheard(leader: &Leader<'_>, map: &Map) -> BoxSet {
     let span = leader.config.patience * ANSWER_PATIENCES;
@@ -40,7 +40,11 @@ pub async fn overheard(leader: &Leader<'_>, map: &Map) -> BoxSet {
     let is_heard =
         |box_id| leader.overheard_at.borrow().get(&box_id).is_some_and(|&at| leader.host().now() < at + span);
     let racks = placement::racks(map).into_iter().filter(|rack| rack.iter().any(is_heard));
-    let too_soon =
-        unreached(leader, map).minus(has_been_absent(leader, map, span.max(leader.config.share_racks_after)));
+    // That includes a box which goes out while the moves are being planned.
+    let too_soon = map.members_that(|_, _| true).minus(has_been_absent(
+        leader,
+        map,
+        span.max(leader.config.share_racks_after),
+    ));
     racks.fold(too_soon, |boxes, rack| boxes | rack)
 }

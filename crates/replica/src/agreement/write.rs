@@ -397,7 +397,9 @@ pub(crate) async fn see_view_change_through(step: &Step) -> Result<(), Fault> {
 
 /// Whether every server that could have posted on the strength of this log has had its time.
 pub fn is_spent(context: &Context, posts: &PostLog) -> bool {
-    u64::from(context.age_s(posts.used_at_s)) > context.timing.history_lifetime.as_secs() + 3
+    // Two clocks may differ by the tolerance.
+    let lifetime = context.timing.history_lifetime.max(context.timing.clock.tolerance);
+    u64::from(context.age_s(posts.used_at_s)) > lifetime.as_secs() + 3
 }
 
 /// Whether every writer that could be in doubt about these view changes has had its time.
