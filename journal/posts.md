@@ -47,6 +47,9 @@ Lingering for two or five looks in place of three, and a shorter wait for a sign
 The likely cause, which was not profiled: a bucket that is served is always being written, so its gets miss their caches and look again.
 So puts and deletes wish only in a pool of over 48 leases, or when they starve. That number lies between the two that were measured, and is a guess. And a busy server reads the sign with only one first look in eight.
 
+That did not win the loss back. With everything else of that day merged, 0cc2d8bf made 1,971, 1,654 and 1,798 in the closed loop, in turn with 2,006, 2,119 and 2,180 at 7846d57e.
+Only one call in two hundred is then posted, so the cause may lie elsewhere. It is not traced.
+
 ## How a post is applied once
 
 | option | why not |
@@ -64,6 +67,7 @@ The log lies in the header, and takes at most half of a segment: 1,023 receipts.
 
 ## What stays
 
+- **Racing, among servers whose clocks differ by over a second or two.** They take each other's signs for stale.
 - **Absorbing,** for the reason above. Of 8,768 puts on the hottest key at 20 ms, 663 letters were sent.
 - **Claims,** for closures, scripts and transactions. Turns by posts were not built.
 - **Three round trips for a state.** Copies go in order, so nobody proposes one state ahead.

@@ -241,8 +241,18 @@ impl Step {
                 && slot.summary(self.geometry(), self.bucket).is_none()
                 && self.judge(|heard| heard.disowns_fold(replica, self.without_keys()))
             {
-                self.report_damage(replica);
+                self.call_mender(replica);
                 self.note_damage(replica, Answer::Damaged(Remains::Nothing));
+                self.doubted_folds.update(|doubted| doubted.with(replica));
+            }
+        }
+        // A read that a fold tore looks the same beside an older answer. So it is no alarm if a later one has that head.
+        if self.asked().is_empty() {
+            let sound = self.judge(Heard::sound);
+            let is_borne_out =
+                |replica| sound.iter().any(|other| self.slot(other).head == self.slot(replica).head);
+            for _ in self.doubted_folds.take().iter().filter(|&replica| !is_borne_out(replica)) {
+                self.context().stats().damage_found += 1;
             }
         }
     }

@@ -155,6 +155,8 @@ pub struct Step {
     pub(crate) has_met_twin: Cell<bool>,
     /// It has heard a folded head without the words that go with it.
     pub(crate) has_bare_fold: Cell<bool>,
+    /// The replicas whose folded head was disowned, while an answer that may bear it out is on its way.
+    pub(crate) doubted_folds: Cell<ReplicaSet>,
     /// The replicas on which the bucket's child is known to be born.
     pub(crate) has_born_child: Cell<ReplicaSet>,
     heard: RefCell<Heard>,
@@ -217,6 +219,7 @@ impl Step {
             awaits_leases: false,
             has_met_twin: Cell::new(false),
             has_bare_fold: Cell::new(false),
+            doubted_folds: Cell::new(ReplicaSet::EMPTY),
             has_born_child: Cell::default(),
             heard: RefCell::new(Heard::new(group)),
             sights: RefCell::default(),
