@@ -316,7 +316,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.waited_for_room = Duration::ZERO;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
-        if store.end_turn(self.now) {
+        if store.time.end(self.now) {
             store.caller.wait().note_hold_up(self.now + REFILL_TIME);
             if store.is_overdue() {
                 Box::pin(self.read_backlog(self.intake.input.parsed_bytes)).await?;
@@ -341,7 +341,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             self.session.quitting = true;
             return Ok(());
         } else if is_lull {
-            self.session.store.note_idle();
+            self.session.store.time.note_idle();
             self.intake.note_idle();
             self.pipeline.shrink();
             self.admission.has_begun = false;

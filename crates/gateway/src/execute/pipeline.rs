@@ -126,7 +126,7 @@ pub struct Pipeline {
     window: usize,
     /// How many the present turn has memory for. That is at most the window.
     calls_max: usize,
-    /// How many of the first commands are overdue (see [`Store`]), and since when.
+    /// How many of the first commands are [overdue](crate::patience::overdue), and since when.
     overdue_count: usize,
     overdue_since: Time,
     transaction: Transaction,

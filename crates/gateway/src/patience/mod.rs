@@ -3,4 +3,5 @@
 pub(crate) mod arrivals;
 pub(crate) mod caller;
 pub(crate) mod library;
+pub(crate) mod overdue;
 pub(crate) mod parting;

@@ -6,11 +6,8 @@
 //! charged while it runs, before it makes anything: a small one to its connection, and a large one to the
 //! thread's workspace, for which it waits its turn. A write is sent only once its reply has a [`Promise`].
 //!
-//! **Time.** A call ends within the timeout, which includes its waits for a place, for the pool and for the workspace. Once
-//! calls that failed have held a pipeline up for about that long, or the gateway has been paused, the commands
-//! behind them are **overdue**: their client may have given up, and written something newer by another way. An
-//! overdue write is refused. An overdue read can do no harm and gets a short try, so healthy boxes still answer. However short
-//! the wait, no write leaves for a [caller](crate::patience::caller) that has given up.
+//! **Time.** A call ends within the timeout, and an [overdue](crate::patience::overdue) write is refused. However short the
+//! wait, no write leaves for a [caller](crate::patience::caller) that has given up.
 
 mod joint;
 pub(crate) mod quick_gets;
@@ -35,6 +32,7 @@ use crate::limits::budget::{Account, CALL_BYTES, RESERVE_BYTES};
 use crate::limits::promise::Promise;
 use crate::limits::task::Task;
 use crate::patience::caller::Caller;
+use crate::patience::overdue::TurnTime;
 use crate::pubsub::mesh::{Mesh, NOT_JOINED};
 use crate::pubsub::message::Message;
 use crate::resp::reply::{Reply, TURN_REPLY_BYTES_MAX};
@@ -56,8 +54,6 @@ const SMALL_VALUE_BYTES: usize = 8 << 10;
 const WORKSPACE_HEADROOM: usize = 8;
 /// The replies of a turn leave when it ends. After five silent seconds, redis-py sends its whole pipeline again.
 const TURN_TIME_MAX: Duration = Duration::from_millis(500);
-/// An overdue read gets the timeout divided by this.
-const OVERDUE_READ_DIVISOR: u32 = 20;
 /// A read waits for blocked clients for at most the timeout divided by this.
 const YIELD_DIVISOR: u32 = 20;
 
@@ -156,53 +152,38 @@ pub struct Store {
     pub task: Rc<Task>,
     pub caller: Arc<Caller>,
     pub account: Rc<Account>,
-    turn_began_at: Cell<Time>,
-    /// How long it had waited for a place by then.
-    turn_waited: Cell<Duration>,
-    /// A call of this turn found the pool unavailable.
-    turn_failed: Cell<bool>,
+    pub time: TurnTime,
     /// This turn has begun a write.
     pub turn_wrote: Cell<bool>,
     /// A walk of the index makes many calls in one turn. If it went on after this, its client would send a pipeline
     /// again of which some has been applied.
     pub walk_until: Cell<Option<Time>>,
-    /// How long earlier turns that failed have held up the commands that are waiting.
-    lost_time: Cell<Duration>,
-    /// Present while the running commands are overdue: since when they have been.
-    overdue_since: Cell<Option<Time>>,
     pub declines: Declines,
 }
 
 impl Store {
     pub fn new(worker: Rc<Worker>, task: Rc<Task>, caller: Arc<Caller>, account: Account) -> Store {
         Store {
+            time: TurnTime::new(worker.timeout),
             worker,
             task,
             caller,
             account: Rc::new(account),
-            turn_began_at: Cell::default(),
-            turn_waited: Cell::default(),
-            turn_failed: Cell::new(false),
             turn_wrote: Cell::new(false),
             walk_until: Cell::new(None),
-            lost_time: Cell::default(),
-            overdue_since: Cell::new(None),
             declines: Declines::default(),
         }
     }
 
     pub fn begin_turn(&self, now: Time, waited: Duration, overdue_since: Option<Time>) {
-        self.turn_waited.set(waited);
-        self.turn_began_at.set(now);
-        self.turn_failed.set(false);
+        self.time.begin(now, waited, overdue_since);
         self.turn_wrote.set(false);
-        self.overdue_since.set(overdue_since);
         self.declines.begin_turn();
     }
 
     /// Then a turn that has a reply begins no further call.
     pub fn is_turn_long(&self) -> bool {
-        self.worker.recently() >= self.turn_began_at.get() + TURN_TIME_MAX
+        self.worker.recently() >= self.time.began_at() + TURN_TIME_MAX
     }
 
     /// A turn that begins now takes no further command once its replies have this much.
@@ -210,30 +191,8 @@ impl Store {
         (self.worker.budget.free_bytes() / 4).clamp(RESERVE_BYTES / 4, TURN_REPLY_BYTES_MAX)
     }
 
-    /// Returns whether the commands behind the turn have now been held up for long.
-    pub fn end_turn(&self, now: Time) -> bool {
-        let slow = self.is_slow(now);
-        if slow {
-            self.lost_time.take();
-        } else if self.turn_failed.get() {
-            self.lost_time.update(|lost| lost + (now - self.turn_began_at.get()));
-        }
-        slow
-    }
-
-    /// No command is waiting, so none has been held up.
-    pub fn note_idle(&self) {
-        self.lost_time.take();
-    }
-
-    /// Calls end a little before their timeout, so this allows less.
-    fn is_slow(&self, now: Time) -> bool {
-        let lost_before = if self.turn_failed.get() { self.lost_time.get() } else { Duration::ZERO };
-        lost_before + self.turn_waited.get() + (now - self.turn_began_at.get()) >= self.worker.timeout * 3 / 4
-    }
-
     pub fn is_overdue(&self) -> bool {
-        self.overdue_since.get().is_some() || self.worker.has_resumed_after(self.turn_began_at.get())
+        self.time.is_overdue(self.worker.resumed_at())
     }
 
     /// Charges the connection for something that it keeps until the turn ends.
@@ -635,7 +594,7 @@ impl Store {
             self.caller.wait().note_advance(now);
         }
         let (server, time_left) = match self.worker.server() {
-            Some(server) if waited_since.is_none() && self.time_spent().is_zero() && !self.is_overdue() => {
+            Some(server) if waited_since.is_none() && self.time.spent().is_zero() && !self.is_overdue() => {
                 (server, self.worker.timeout)
             }
             _ => {
@@ -670,19 +629,8 @@ impl Store {
         Ok(time_left)
     }
 
-    /// What each call of this turn has lost of its timeout before it begins.
-    fn time_spent(&self) -> Duration {
-        self.turn_waited.get() + self.declines.time_lost()
-    }
-
     fn time_left(&self, began_at: Time) -> Duration {
-        let timeout = self.worker.timeout;
-        let deadline = match self.overdue_since.get() {
-            None => (began_at + timeout).saturating_sub(self.time_spent()),
-            // However many are overdue, all have their answer within one more timeout.
-            Some(since) => (began_at + timeout / OVERDUE_READ_DIVISOR).min(since + timeout),
-        };
-        deadline.saturating_sub(self.worker.now())
+        self.time.deadline(began_at).saturating_sub(self.worker.now())
     }
 
     /// Waits for `event` as part of a call that began at `began_at`.
@@ -705,13 +653,7 @@ impl Store {
     /// Notes a failure, which makes the rest of a slow turn overdue.
     pub fn fail(&self, error: impl Into<Reply>) -> Reply {
         let error = error.into();
-        let now = self.worker.now();
-        if error.is_unavailable_or_unknown() && self.overdue_since.get().is_none() {
-            self.turn_failed.set(true);
-        }
-        if self.is_slow(now) {
-            self.overdue_since.update(|since| since.or(Some(now)));
-        }
+        self.time.note_failure(self.worker.now(), error.is_unavailable_or_unknown());
         if error == Error::Unavailable.into() && self.caller.wait().forbids_writes() {
             GIVEN_UP
         } else {

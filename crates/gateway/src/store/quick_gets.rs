@@ -3,7 +3,6 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use client::internal::{Found, Seen};
 use client::{Error, Server};
@@ -23,7 +22,6 @@ pub struct Declines {
     turns_without: Cell<u8>,
     /// How many that was after the last decline, if no get has been answered since.
     last_pause: Cell<u8>,
-    time_lost: Cell<Duration>,
 }
 
 impl Declines {
@@ -33,12 +31,6 @@ impl Declines {
 
     pub(super) fn begin_turn(&self) {
         self.turns_without.update(|turns| turns.saturating_sub(1));
-        self.time_lost.take();
-    }
-
-    /// In this turn.
-    pub(super) fn time_lost(&self) -> Duration {
-        self.time_lost.get()
     }
 
     /// The rest of this turn, and the next, make ordinary calls.
@@ -73,18 +65,14 @@ impl Store {
 
     /// The same for a turn that has begun just `now`, and that is not overdue.
     pub fn gets_on(&self, server: Server, now: Time) -> Gets<'_> {
-        Gets {
-            worker: &self.worker,
-            server,
-            deadline: (now + self.worker.timeout).saturating_sub(self.time_spent()),
-        }
+        Gets { worker: &self.worker, server, deadline: self.time.deadline(now) }
     }
 
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
             self.declines.note();
-            self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
+            self.time.note_decline(self.worker.now());
             return Ok(None);
         };
         self.declines.last_pause.set(0);
