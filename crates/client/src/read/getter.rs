@@ -12,12 +12,14 @@ use std::task::{Context, Poll, Waker, ready};
 
 use fabric::{Ticket, Time};
 use foldhash::fast::FixedState;
+use futures::FutureExt;
 use layout::{BoxId, Bucket, Fingerprint};
 use protocol::{Replica, Timeline};
 use replica::Era;
 use replica::register::{Flat, Latest};
 use smallvec::SmallVec;
 
+use crate::read::cache::Hit;
 use crate::read::quick_get::{AtHand, QuickGet};
 use crate::shared::{Admitted, Shared};
 use crate::types::{Found, KEY_BYTES_MAX, Sight};
@@ -185,16 +187,11 @@ impl<T> Row<T> {
         }
     }
 
-    /// These futures keep nothing from one poll to the next.
+    /// The future that it polls keeps nothing from one poll to the next.
     fn poll_look(&self, task: &mut Context) -> Poll<Looked> {
         let declined = Poll::Ready(Looked::Answered(None));
         let Some(mut flat) = self.flat() else { return declined };
         if ready!(pin!(flat.hear(&self.slots)).poll(task)).is_none() {
-            return declined;
-        }
-        if let Some((check, _)) = &self.check
-            && ready!(pin!(flat.hear_clock((Replica::A, check.clone()))).poll(task)).is_none()
-        {
             return declined;
         }
         let Some(latest) = flat.latest() else { return Poll::Ready(Looked::GoesOn(None)) };
@@ -202,16 +199,23 @@ impl<T> Row<T> {
         Poll::Ready(match self.quick().at_hand(&flat, &latest) {
             None => Looked::Answered(None),
             Some(AtHand::Absent) => Looked::Answered(self.seen(Found::absent_at(rank), Time::MAX)),
-            // The clock must have been checked since the value was read.
             Some(AtHand::Cached(hit))
-                if hit.entry.expires_at_ms.is_none()
-                    || self.check.as_ref().is_some_and(|&(_, asked_at)| hit.known_at < asked_at) =>
+                if hit.entry.expires_at_ms.is_none() || self.has_checked_clock(&flat, &hit) =>
             {
                 hit.entry.expires_at_ms.inspect(|_| self.server.0.reads_deadlines.note());
                 Looked::Answered(self.seen(Found::present(&hit.entry, hit.value, rank), hit.known_at))
             }
             Some(at_hand) => Looked::GoesOn(Some((latest, at_hand))),
         })
+    }
+
+    /// Whether it has since the value was read. No row waits for that, because on a disk the answer comes behind syncs.
+    fn has_checked_clock(&self, flat: &Flat, hit: &Hit) -> bool {
+        let check = self
+            .check
+            .as_ref()
+            .filter(|(check, asked_at)| hit.known_at < *asked_at && check.peek().is_some());
+        check.and_then(|(check, _)| flat.hear_clock((Replica::A, check.clone())).now_or_never()?).is_some()
     }
 
     async fn go_on(&self, known: Option<(Latest, AtHand)>) -> Option<Seen> {

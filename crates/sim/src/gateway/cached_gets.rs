@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use fabric::card::Flushing;
 use fabric::wire::SCRATCH;
+use layout::Scratch;
 
 use super::calm::{ONE_WAY, play, play_with};
 use super::{Client, Scene};
-use crate::machine::Medium;
+use crate::machine::{Card, Medium};
 use crate::pool::Role;
 use crate::recipe::{Recipe, ms};
 use crate::sale::{HOLD, strict};
@@ -115,4 +117,23 @@ fn a_cached_key_that_expired_while_all_clocks_stood_still_is_not_served() {
             (is_held && read != ["held"]).then_some(()).ok_or(format!("{taken:?}, and then {read:?}"))
         });
     }
+}
+
+/// On a disk that check shares its connection with swaps.
+#[test]
+fn a_get_of_a_key_without_a_deadline_waits_for_no_check_of_the_clock() {
+    let on_disks = |recipe: &mut Recipe| {
+        (recipe.on_disk, recipe.card) = (true, Some(Card { flushing: Flushing::Needless, late_one_in: 0 }));
+    };
+    play_with(on_disks, async |scene: Scene| {
+        let (mut client, get) = (scene.connect_with(0, 10_000), ["GET plain".to_owned()]);
+        for command in ["SET seat held EX 100", "SET plain 1", "GET seat", "GET plain"] {
+            client.pipeline(&[command.into()]).await;
+        }
+        let (network, until) = (&scene.pool.network, scene.pool.world.now() + ms(100));
+        let clocks = Scratch::of(network.boxes[0].greeting()).clock(0);
+        network.delay(move |access| (access.verb.span().0 == clocks).then_some(until));
+        let (replies, trips) = timed(&scene, &mut client, &get).await;
+        (replies == ["1"] && trips == 1).then_some(()).ok_or(format!("{replies:?} takes {trips} round trips"))
+    });
 }
