@@ -8,7 +8,7 @@ use std::task::Poll;
 
 use fabric::Flush;
 use layout::{Array, Header, Parsed, SLOT_BYTES, Slot};
-use protocol::{Evidence, Lack, Name, Notes, PerReplica, Rank, Replica, ReplicaSet};
+use protocol::{Evidence, Lack, Name, Notes, PerReplica, Rank, Replica, ReplicaSet, View};
 use smallvec::SmallVec;
 
 use super::{Flat, LOOKS_MAX, Latest, Site};
@@ -30,9 +30,8 @@ pub(super) struct Pair {
     /// Otherwise it answers only from what somebody else has secured.
     may_secure: bool,
     pub words: PerReplica<Option<Words>>,
-    /// What those say, beside the state at `near`.
-    pub notes: Notes,
-    near: Rank,
+    /// The highest view that they had promised at the last look.
+    pub promised: View,
     /// The checks of both boxes, until they have been heard.
     checks: Option<[Round; 2]>,
     /// The state that the call is about to answer from, and its holder, if nothing shows it secure yet.
@@ -84,8 +83,7 @@ impl<'a> Flat<'a> {
             limit: std::mem::replace(&mut self.limit, Delay::Suspect),
             may_secure: true,
             words: PerReplica::default(),
-            notes: Notes::default(),
-            near: Rank::default(),
+            promised: View::default(),
             checks: None,
             unsecured: None,
             identity: Cell::new(None),
@@ -138,13 +136,16 @@ impl<'a> Flat<'a> {
             (replica, notes, lease.reader().read(address, SLOT_BYTES, Flush::Yes))
         });
         let checks = self.begin_checks(replicas);
-        let (mut slots, mut words) = ([Slot::default(); 3], PerReplica::default());
-        for (replica, notes, slot) in asked.iter().rev() {
-            slots[*replica as usize] = Slot::from_bytes(self.answer(*replica, slot).await?);
-            words[*replica] = Some(notes.words_at(self.lease(*replica), 0)?);
+        for (replica, _, slot) in asked.iter().rev() {
+            self.answer(*replica, slot).await?;
         }
         // The call may still rest on what its last look has shown.
         self.hear_checks().await?;
+        let (mut slots, mut words) = ([Slot::default(); 3], PerReplica::default());
+        for (replica, notes, slot) in &asked {
+            slots[*replica as usize] = Slot::from_bytes(slot.peek()?.ok()?);
+            words[*replica] = Some(notes.words_at(self.lease(*replica), 0)?);
+        }
         self.slots = Some(slots);
         let pair = self.pair.as_mut()?;
         (pair.words, pair.checks, pair.unsecured) = (words, Some(checks), None);
@@ -155,18 +156,16 @@ impl<'a> Flat<'a> {
 
     fn lacks_only_passes(&mut self) -> Option<bool> {
         let (heard, _) = self.heard()?;
-        self.decode_notes(heard.top()?)?;
-        let Pair { notes, out, .. } = &**self.pair.as_ref()?;
-        let evidence = Evidence { notes: notes.clone(), passed: ReplicaSet::EMPTY, out: *out };
+        let (notes, pair) = (self.notes(heard.top()?)?, self.pair.as_mut()?);
+        pair.promised = notes.promised();
+        let evidence = Evidence { notes, passed: ReplicaSet::EMPTY, out: pair.out };
         Some(matches!(heard.lack(&evidence, None), Some(Lack::Passes(_))))
     }
 
-    fn decode_notes(&mut self, near: Rank) -> Option<()> {
-        let (geometry, pair) = (self.geometry(), self.pair.as_mut()?);
-        let notes =
-            note_word::decode_near(geometry, self.bucket, self.group.generation(), near, |it| pair.words[it]);
-        (pair.notes, pair.near) = (notes, near);
-        Some(())
+    /// What the notes say beside the state at `near`. To decode them again costs less than to keep that for each call in flight.
+    pub(super) fn notes(&self, near: Rank) -> Option<Notes> {
+        let (pair, generation) = (self.pair.as_ref()?, self.group.generation());
+        Some(note_word::decode_near(self.geometry(), self.bucket, generation, near, |it| pair.words[it]))
     }
 
     fn begin_checks(&self, replicas: [Replica; 2]) -> [Round; 2] {
@@ -261,10 +260,10 @@ impl<'a> Flat<'a> {
     pub(super) async fn secure(&mut self, state: Identity) -> Option<()> {
         let (name, pair) = (state.name(), self.pair.as_ref()?);
         let secure_boxes = || pair.replicas.map(|replica| self.node.next_round(self.lease(replica)));
-        let is_secured = pair.notes.vouch_for(name.rank);
+        let (is_secured, is_chosen) = self.notes(name.rank).map(|it| (it.vouch_for(name.rank), it.name(name)))?;
         (is_secured || pair.may_secure).then_some(())?;
         let rounds = (!is_secured).then(secure_boxes);
-        if rounds.is_some() || !pair.notes.name(name) {
+        if rounds.is_some() || !is_chosen {
             self.choose(state).await?;
         }
         if let Some(rounds) = rounds {
@@ -281,12 +280,11 @@ impl<'a> Flat<'a> {
     pub(super) async fn choose(&mut self, state: Identity) -> Option<()> {
         let (name, primary) = (state.name(), self.group.primary(state.mark.rank.view));
         self.name(primary.into(), name, false).await?;
-        if !self.pair.as_ref()?.notes.of(primary)?.need_voucher(name) {
+        if !self.notes(name.rank)?.of(primary)?.need_voucher(name) {
             return Some(());
         }
         let follower = self.replicas().without(primary).iter().next()?;
-        let asked: SmallVec<[_; 4]> =
-            state.ask_vouchers(self.lease(follower), self.geometry(), self.bucket).collect();
+        let asked = Vec::from_iter(state.ask_vouchers(self.lease(follower), self.geometry(), self.bucket));
         for (word, ticket) in asked {
             if self.answer(follower, &ticket).await? == word.to_le_bytes() {
                 return Some(());
@@ -296,36 +294,37 @@ impl<'a> Flat<'a> {
         None
     }
 
-    /// Has the notes of `replicas` name a state. It changes none if one is seen to object. Returns whether any did not yet.
+    /// Has the notes of `replicas` name a state. Returns whether any did not yet.
     async fn name(&mut self, replicas: ReplicaSet, name: Name, is_secured: bool) -> Option<bool> {
-        if self.pair.as_ref()?.near != name.rank {
-            self.decode_notes(name.rank)?;
-        }
         let (mut open, mut has_changed) = (replicas, false);
         while !open.is_empty() {
-            let (pair, mut due) = (self.pair.as_ref()?, SmallVec::<[_; 2]>::new());
-            for replica in open.iter() {
-                let changes = note_word::changes(pair.notes.of(replica)?, |it| it.naming(name, is_secured));
-                due.extend(changes.ok()?.map(|changes| (replica, changes)));
-            }
-            if due.is_empty() {
-                break;
-            }
-            self.expects_no_lease()?;
-            let mut sent = SmallVec::<[_; 2]>::new();
-            for (replica, changes) in due {
-                let (place, words) = ((&**self.lease(replica), self.array(replica)), pair.words[replica]?);
-                sent.push((replica, Changing::send(place, self.bucket, words, &changes, name.rank)));
-            }
-            (open, has_changed) = (ReplicaSet::EMPTY, true);
-            for (replica, changing) in sent.into_iter().rev() {
-                self.answer(replica, changing.last()?).await?;
+            let mut sent = self.send_name(open, name, is_secured)?;
+            (open, has_changed) = (ReplicaSet::EMPTY, has_changed || !sent.is_empty());
+            while let Some((replica, changing)) = sent.last() {
+                self.answer(*replica, changing.last()?).await?;
                 let (words, has_won) = changing.outcome()?;
-                self.pair.as_mut()?.words[replica] = Some(words);
-                open = if has_won { open } else { open.with(replica) };
+                self.pair.as_mut()?.words[*replica] = Some(words);
+                open = if has_won { open } else { open.with(*replica) };
+                sent.pop();
             }
-            self.decode_notes(name.rank)?;
         }
         Some(has_changed)
+    }
+
+    /// It changes no note if one is seen to object.
+    fn send_name(&self, replicas: ReplicaSet, name: Name, is_secured: bool) -> Option<Vec<(Replica, Changing)>> {
+        let (pair, notes, mut due) = (self.pair.as_ref()?, self.notes(name.rank)?, SmallVec::<[_; 2]>::new());
+        for replica in replicas.iter() {
+            let changes = note_word::changes(notes.of(replica)?, |it| it.naming(name, is_secured)).ok()?;
+            due.extend(changes.map(|changes| (replica, changes)));
+        }
+        if !due.is_empty() {
+            self.expects_no_lease()?;
+        }
+        let send = |(replica, changes): &(Replica, _)| {
+            let (place, words) = ((&**self.lease(*replica), self.array(*replica)), pair.words[*replica]?);
+            Some((*replica, Changing::send(place, self.bucket, words, changes, name.rank)))
+        };
+        due.iter().map(send).collect()
     }
 }

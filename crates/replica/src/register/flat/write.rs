@@ -72,7 +72,7 @@ impl<'a> Flat<'a> {
         let floor = ceiling.or(heard.top())?;
         let ((base, holder), next) = match &self.pair {
             None => (heard.followed(floor)?, heard.at_rest()),
-            Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.notes.promised())),
+            Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.promised)),
         };
         self.rest_on(&heard, base, holder);
         let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));

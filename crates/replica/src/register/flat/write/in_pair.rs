@@ -23,7 +23,7 @@ impl FlatWrite<'_, '_> {
         self.ask_record(self.holder, Header::GUESS_BYTES);
         self.hear_record(self.holder).await?;
         let base = self.held()?;
-        if self.flat.pair.as_ref()?.notes.name(base.name()) { Some(()) } else { self.flat.choose(base).await }
+        if self.flat.notes(base.mark.rank)?.name(base.name()) { Some(()) } else { self.flat.choose(base).await }
     }
 
     /// See [`vouch_for_base`](crate::step::voucher::vouch_for_base).
