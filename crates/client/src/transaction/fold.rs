@@ -102,6 +102,14 @@ impl Coordinator {
         coordinator.waited = members.iter().map(|member| member.waited).max().unwrap_or_default();
 
         let seats = Vec::from_iter(members.iter().map(|member| coordinator.seat_of(member)));
+        for member in members {
+            for (own, timeline, excerpt) in member.ahead.take() {
+                let tag = &coordinator.tags[coordinator.directory[&member.tags[own][0]]];
+                if tag.keys == member.tags[own] && member.reads_values == values {
+                    tag.ahead.set(Some((timeline, Box::new(excerpt))));
+                }
+            }
+        }
         coordinator.tags_of_members =
             seats.iter().map(|seat| seat.tags.iter().map(|tag| tag.0).chain([0]).collect()).collect();
         (coordinator, seats)

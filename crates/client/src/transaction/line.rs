@@ -169,6 +169,11 @@ impl Lines {
         member.is_in_line.get() && member.keys().all(|key| lines[key].is_led_by(member))
     }
 
+    /// Whether nobody else is in the line of `key`.
+    pub fn is_alone(&self, key: &Bytes) -> bool {
+        self.0.borrow().get(key).is_some_and(|line| line.members.len() == 1)
+    }
+
     pub fn news(&self, member: &Member) -> impl Future<Output = News> {
         poll_fn(|context| {
             member.waker.set(Some(context.waker().clone()));

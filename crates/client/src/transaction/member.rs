@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
+use protocol::Timeline;
 
 use crate::error::Error;
 use crate::recall::Recall;
-use crate::update::Update;
+use crate::update::{Excerpt, Update};
 
 /// One transaction runs at most this many members. Each that writes a key needs a version of one step.
 pub const MEMBERS_MAX: usize = 250;
@@ -76,6 +77,8 @@ pub struct Member {
     pub company_max: Cell<usize>,
     /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
     pub puts: Cell<bool>,
+    /// The tags that it has [read ahead](super::turn), each by its number, for its first fold.
+    pub ahead: RefCell<Vec<(usize, Timeline, Excerpt)>>,
     pub is_in_line: Cell<bool>,
     /// A transaction of several members is running it.
     pub is_folded: Cell<bool>,
@@ -107,6 +110,7 @@ impl Member {
             may_write: reading.may_write,
             company_max: Cell::new(if is_small { MEMBERS_MAX } else { 1 }),
             puts: Cell::new(false),
+            ahead: RefCell::default(),
             is_in_line: Cell::new(false),
             is_folded: Cell::new(false),
             news: Cell::new(None),
@@ -154,6 +158,7 @@ impl Member {
 
     pub fn end(&self) {
         self.work.take();
+        self.ahead.take();
     }
 
     pub fn has_ended(&self) -> bool {

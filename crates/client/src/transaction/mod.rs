@@ -94,6 +94,8 @@ struct Tag {
     /// Its part of the meter's total.
     kept_bytes: Rc<Cell<usize>>,
     trail: Trail,
+    /// What a member has read ahead. It serves as the first reading.
+    ahead: Cell<Option<(Timeline, Box<Excerpt>)>>,
     /// Its last call is in flight, or has failed.
     is_awaited: Cell<bool>,
 }
@@ -181,6 +183,20 @@ fn refresh(excerpts: &mut [Excerpt], newer: impl IntoIterator<Item = Newer>) -> 
     newer.into_iter().map(|(number, newer)| excerpts[number] = *newer).count() > 0
 }
 
+/// `None` if intents are in the way, or the values are long.
+async fn read_at_home(
+    errand: Errand<'_>,
+    keys: &[Bytes],
+    needs: Needs,
+    values: bool,
+) -> Result<Option<Excerpt>, Error> {
+    let pack = move |update: &mut Update| {
+        let is_short = !values || update.bytes_of_keys() <= PARCEL_BYTES_MAX;
+        is_short.then(|| update.parcel(values)).ok_or(BLOCKED)
+    };
+    Ok(errand.try_at_home(keys, needs, pack).await?.map(Excerpt::from))
+}
+
 impl Meter {
     /// Calls take memory too, which an update that only waits in line has no need of.
     fn may_begin(&self) -> Result<(), Error> {
@@ -214,8 +230,13 @@ impl Coordinator {
 
     /// Without a directory, so no change can run across its tags.
     fn of_tags(shared: &Rc<Shared>, tags: Vec<Vec<Bytes>>, reading: Reading, deadline: Time) -> Coordinator {
-        let tag =
-            |keys| Tag { keys, kept_bytes: Rc::default(), trail: Trail::default(), is_awaited: false.into() };
+        let tag = |keys| Tag {
+            keys,
+            kept_bytes: Rc::default(),
+            trail: Trail::default(),
+            ahead: None.into(),
+            is_awaited: false.into(),
+        };
         Coordinator {
             shared: shared.clone(),
             deadline,
@@ -453,16 +474,13 @@ impl Coordinator {
 
     async fn read_for(&self, needs: Needs, number: usize) -> Result<Excerpt, Error> {
         let tag = &self.tags[number];
-        let values = self.meter.reading.values;
-        let pack = move |update: &mut Update| {
-            let is_short = !values || update.bytes_of_keys() <= PARCEL_BYTES_MAX;
-            is_short.then(|| update.parcel(values)).ok_or(BLOCKED)
-        };
-        if self.is_spread()
-            && let Some(parcel) =
-                self.call_on(&[number], self.errand().try_at_home(&tag.keys, needs, pack)).await?
-        {
-            let excerpt = Excerpt::from(parcel);
+        let mut excerpt =
+            tag.ahead.take().filter(|(timeline, _)| *timeline == self.timeline.get()).map(|it| *it.1);
+        if excerpt.is_none() && self.is_spread() {
+            let read = read_at_home(self.errand(), &tag.keys, needs, self.meter.reading.values);
+            excerpt = self.call_on(&[number], read).await?;
+        }
+        if let Some(excerpt) = excerpt {
             return self.meter.count(excerpt.bytes_of_keys(), &tag.kept_bytes).map(|()| excerpt);
         }
         let (meter, kept_bytes) = (self.meter.clone(), tag.kept_bytes.clone());

@@ -10,14 +10,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::channel::oneshot;
-use futures::future::select;
+use futures::future::{join_all, select};
 
-use super::{Coordinator, FirstRun, Run, began_ms, fold};
+use super::{Coordinator, FirstRun, Run, SPREAD_TAGS_MIN, began_ms, fold, read_at_home};
 use crate::error::Error;
+use crate::intents::meet::Errand;
 use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::transaction::member::{Answer, AnyChange, Member, News, Reading};
-use crate::update::{Excerpt, LAPSED, Update};
+use crate::update::{Excerpt, LAPSED, Needs, Update};
 
 /// After this many turns of one line, a break of so many round trips gives other servers a chance.
 const STREAK_MAX: usize = 6;
@@ -119,7 +120,14 @@ impl Caller {
             if !lines.is_first(&member) {
                 (look, self.was_held_up) = (None, true);
             }
-            match host.timeout(time_left(), lines.news(&member)).await {
+            let read_ahead = async {
+                if lines.longest(&member).is_some_and(|line| line.members >= SPREAD_TAGS_MIN) {
+                    Box::pin(self.read_ahead()).await;
+                }
+                std::future::pending().await
+            };
+            let news = async { select(pin!(lines.news(&member)), pin!(read_ahead)).await.factor_first().0 };
+            match host.timeout(time_left(), news).await {
                 None if member.recall.call_off() => return Err(Error::Unavailable),
                 None => return Err(if member.is_folded.get() { Error::Unknown } else { Error::Unavailable }),
                 Some(News::Answer(answer)) => return answer,
@@ -128,6 +136,31 @@ impl Caller {
                 Some(News::Turn) if look.is_none() && self.lead().await? => {}
                 Some(News::Turn) => return Box::pin(self.go_alone(look)).await,
             }
+        }
+    }
+
+    /// Reads the tags that nobody else waits for, while the turn before its own runs. A fold checks that its keys are still
+    /// as they were read, however long ago that was.
+    async fn read_ahead(&self) {
+        let Caller { shared, member, .. } = self;
+        let timeline = shared.node.map().timeline;
+        let errand = Errand::new(shared, member.deadline).within(timeline).spread(true);
+        let needs = if member.reads_values { Needs::Values } else { Needs::Entries };
+        let read = async |(number, keys): (usize, &Vec<Bytes>)| {
+            if let Ok(Some(excerpt)) = read_at_home(errand, keys, needs, member.reads_values).await
+                && !member.is_folded.get()
+            {
+                member.ahead.borrow_mut().push((number, timeline, excerpt));
+            }
+        };
+        member.ahead.take();
+        if member.company_max.get() > 1 && member.may_keep(0) {
+            let own = member
+                .tags
+                .iter()
+                .enumerate()
+                .filter(|(_, keys)| keys.iter().all(|key| shared.lines.is_alone(key)));
+            join_all(own.map(read)).await;
         }
     }
 
