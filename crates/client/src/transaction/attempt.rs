@@ -218,6 +218,7 @@ impl Coordinator {
         let changes = run.changes.filter(|_| !must_close).unwrap_or_else(|| self.no_changes());
         let mut groups = self.tags_by_bucket();
         let (mut newer, refusal) = self.stage_all(attempt, &mut groups, excerpts, &changes).await?;
+        super::mark("staged", newer.len());
         self.has_intents.set(true);
         if let Some(refusal) = refusal {
             if self.is_folded() {
@@ -294,8 +295,9 @@ impl Coordinator {
         };
         // An intent that came before its decision would be taken for that of an aborted transaction.
         let mut staged = vec![stage(&groups[0]).await?];
+        super::mark("anchor", 0);
         // Folded rivals have met at the anchor.
-        let mut wave = if self.is_folded() { groups.len() } else { FIRST_WAVE };
+        let mut wave = if self.is_folded() || { static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("NOWAVES").map_or(0, |it| it.parse().unwrap())); *M } == 1 { groups.len() } else { FIRST_WAVE };
         self.progress.has_paused();
         while staged.len() < groups.len() {
             // The rival that it has waited for may have aborted it.

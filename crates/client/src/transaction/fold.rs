@@ -45,6 +45,7 @@ struct Seat {
 pub async fn run(shared: Rc<Shared>, hot_key: Bytes, mut members: Vec<Rc<Member>>) {
     let (lines, host) = (&shared.lines, shared.host());
     let (began, timeout) = (host.now(), members.iter().map(|member| member.timeout()).max());
+    super::mark("begin", 0);
     // Nobody new is taken in, or there could be another to blame each time.
     while !members.is_empty() {
         let (coordinator, seats) = Coordinator::of_members(&shared, &hot_key, &members);
@@ -68,6 +69,7 @@ pub async fn run(shared: Rc<Shared>, hot_key: Bytes, mut members: Vec<Rc<Member>
             .zip(answers)
             .for_each(|(member, answer)| lines.unfold(&member, answer.map(News::Answer)));
     }
+    super::mark("end", 0);
     lines.note_turn(&hot_key, host.now() - began, timeout.unwrap_or_default());
 }
 
@@ -125,6 +127,7 @@ impl Coordinator {
     }
 
     async fn apply_members(&self, members: &[Rc<Member>], seats: &[Seat], read: &[Excerpt]) -> Run<Answers> {
+        super::mark("run", members.len());
         let (host, now, mut stamp) = (self.shared.host(), self.agreed_time().await, None);
         let mut layers = Vec::from_iter(read.iter().map(|excerpt| Layers::on(excerpt, host.random())));
         let (mut answers, mut writers) = (Answers::new(), Vec::new());
@@ -172,6 +175,7 @@ impl Coordinator {
         members
             .last()
             .inspect(|member| self.shared.lines.note_run(member, changes.is_some() || stamp.is_some()));
+        super::mark("ran", 0);
         self.writers.replace(writers);
         Run { output: Ok(answers), changes, stamp, rests_on_time }.within_limit()
     }

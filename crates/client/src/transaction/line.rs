@@ -174,6 +174,7 @@ impl Lines {
         self.0.borrow().get(key).is_some_and(|line| line.members.len() == 1)
     }
 
+    pub fn is_long(&self, key: &[u8]) -> bool { self.0.borrow().get(key).is_some_and(|line| line.members.len() > 4) }
     pub fn news(&self, member: &Member) -> impl Future<Output = News> {
         poll_fn(|context| {
             member.waker.set(Some(context.waker().clone()));

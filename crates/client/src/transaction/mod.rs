@@ -275,7 +275,7 @@ impl Coordinator {
     fn is_spread(&self) -> bool {
         self.is_joint
             || !self.meter.reading.may_write
-            || (self.is_folded() && self.tags.len() >= SPREAD_TAGS_MIN)
+            || ((self.is_folded() || (!self.is_slow && { static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ALL").map_or(0, |it| it.parse().unwrap())); *M } == 1)) && self.tags.len() >= SPREAD_TAGS_MIN)
     }
 
     /// The time for a run. A dispute between clocks may have begun since its keys were read.
@@ -591,3 +591,6 @@ impl<T> Run<T> {
         self.stamp.is_some() || (self.rests_on_time && self.changes.is_some())
     }
 }
+
+pub fn mark(what: &str, n: usize) { use std::io::Write; thread_local!{ static F: RefCell<Option<std::fs::File>> = RefCell::new(std::env::var("MARK").ok().map(|it| std::fs::OpenOptions::new().append(true).create(true).open(it).unwrap())); }
+F.with_borrow_mut(|f| if let Some(f) = f { f.write_all(format!("{} {what} {n}\n", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros()).as_bytes()).unwrap() }) }

@@ -121,7 +121,7 @@ impl Caller {
                 (look, self.was_held_up) = (None, true);
             }
             let read_ahead = async {
-                if lines.longest(&member).is_some_and(|line| line.members >= SPREAD_TAGS_MIN) {
+                if lines.longest(&member).is_some_and(|line| line.members >= { static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("AHEAD").map_or(SPREAD_TAGS_MIN, |it| it.parse().unwrap())); *M }) {
                     Box::pin(self.read_ahead()).await;
                 }
                 std::future::pending().await

@@ -475,7 +475,7 @@ impl Pipeline {
             && self.arrivals[0].writes == Some(true)
             && self.overdue_count == 0
             && store.worker.shared.order == Order::Strict
-            && Rc::strong_count(&store.worker.busy) <= 1 + write_batch::PIPELINES_MAX
+            && Rc::strong_count(&store.worker.busy) <= 1 + { static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PMAX").map_or(write_batch::PIPELINES_MAX, |it| it.parse().unwrap())); *M }
             // Events would be sent in the order of the tags.
             && !store.worker.shared.mesh.events().are_on();
         if !is_worth_a_look {
@@ -503,7 +503,7 @@ impl Pipeline {
 
     /// How many of the first commands can share a [`script_batch`].
     fn leading_scripts(&self) -> usize {
-        let requests = || self.candidates(script_batch::SCRIPTS_MAX).map_while(|it| it.request.as_ref().ok());
+        let requests = || self.candidates({ static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("SCRIPTS").map_or(script_batch::SCRIPTS_MAX, |it| it.parse().unwrap())); *M }).map_while(|it| it.request.as_ref().ok());
         let Some(key) = requests().next().and_then(script_batch::first_key) else { return 0 };
         requests().take_while(|request| script_batch::first_key(request) == Some(key)).count()
     }

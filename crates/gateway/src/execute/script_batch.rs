@@ -45,7 +45,7 @@ fn run_leading(requests: &[Request], draft: &mut Draft) -> Leading {
                 reply => replies.push(reply),
             }
             time += std::mem::take(&mut draft.script_time);
-            if time >= TIME_MAX || draft.spent_bytes() - spent_before >= FOLD_BYTES {
+            if time >= TIME_MAX * { static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TIMES").map_or(1, |it| it.parse().unwrap())); *M } as u32 || draft.spent_bytes() - spent_before >= FOLD_BYTES {
                 break;
             }
         }
