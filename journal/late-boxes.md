@@ -77,6 +77,21 @@ What is left, in the order of its likely gain:
 - Tallies, which secure in one round trip instead of four, and race for no word.
 - A view change without a step. It was not built, for a promise's swap can show damage that only a step judges.
 
+## With posts
+
+The same at bf15584e, which also has posts and other changes, on another guest. The fault lasted 3 s, or 2 s for a frozen box. In brackets is the share that the host stole, in percent.
+
+| | calls dropped from the load's backlog, thousands | the worst second's p99 where one was measured, ms |
+|---|---|---|
+| killed, at 600,000 a second | **354** (6.3), 8.5 (0.24), 0 (0.01) | 365, 44 |
+| 3 ms late | **445** (14), 0 (0.03), 14 (1.5) | 36 |
+| frozen | **38** (2.0), 0 (1.7), 14 (0.27) | 251 |
+| no fault, at 1.2 million | 65 (0.24), 0 (0.03), **178** (0.75) | 194 |
+
+In the third run with a late box **five writes ended unknown**. No answer was wrong. A closed loop beside a dead box did 663, 745 and 679 thousand a second.
+
+So this is worse than the draft, also with no fault, where the draft had 2.3 ms in its quiet run. The two did not run in turn, and the cause was not traced.
+
 ## Frames that no call asks for
 
 With 24 boxes and 60 calls a second from each of eight servers, a server sent each box 2.9 such frames a second if it only read, and 9.6 if 15% of its calls wrote.
