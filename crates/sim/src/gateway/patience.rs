@@ -11,8 +11,14 @@ const INCREMENTS: &str = "INCR a\r\nINCR b\r\n";
 const ROUNDS: usize = 600;
 const CURE: &str = "CLIENT PATIENT ON or ppool gateway --patient";
 
-/// The gateway makes no batches, for these pipelines would then be too quick to need patience.
+/// With batches and without.
 fn play(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
+    backlogs::play(script);
+    play_serially(script);
+}
+
+/// For pipelines that would be too quick in batches to need patience.
+fn play_serially(script: impl AsyncFnOnce(Scene, Client) -> Result<(), String> + Copy + 'static) {
     backlogs::play(async move |scene, _| {
         scene.restart_gateway_with(Order::Serial, 0);
         let mut client = scene.connect_with(0, SOCKET_BYTES);
@@ -51,7 +57,7 @@ fn a_client_that_asks_for_patience_or_is_known_to_have_it_is_refused_nothing() {
         ("CLIENT SETINFO LIB-NAME jedis", "PING\r\n"),
         ("PING", pipe_mark),
     ] {
-        play(async move |scene, mut client| {
+        play_serially(async move |scene, mut client| {
             scene.delay_frames(ms(1));
             let began_at = scene.pool.world.now();
             client.send(&format!("{first}\r\n{}{last}", INCREMENTS.repeat(ROUNDS))).await?;
@@ -94,7 +100,7 @@ fn a_pipeline_that_only_reads_is_never_too_slow() {
 /// It waits for the reply to its last command, and an error would not do.
 #[test]
 fn a_bulk_load_whose_end_comes_too_late_is_told_the_cure_and_that_it_has_ended() {
-    play(async |scene, mut client| {
+    play_serially(async |scene, mut client| {
         scene.delay_frames(ms(1));
         for _ in 0..30 {
             client.send(&INCREMENTS.repeat(300)).await?;
