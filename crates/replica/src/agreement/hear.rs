@@ -246,11 +246,14 @@ impl Step {
                 self.doubted_folds.update(|doubted| doubted.with(replica));
             }
         }
-        // A read that a fold tore looks the same beside an older answer. So it is no alarm if a later one has that head.
+        // A read that a fold tore looks the same beside an older answer. So it is no alarm if a later one has got as far.
         if self.asked().is_empty() {
-            let sound = self.judge(Heard::sound);
-            let is_borne_out =
-                |replica| sound.iter().any(|other| self.slot(other).head == self.slot(replica).head);
+            let is_borne_out = |replica| match self.slot(replica).sound_head(self.geometry(), self.bucket) {
+                Some(Head::Folded(rank)) => {
+                    !self.judge(|heard| heard.holding(|vote| vote.rank >= rank)).is_empty()
+                }
+                _ => false,
+            };
             for _ in self.doubted_folds.take().iter().filter(|&replica| !is_borne_out(replica)) {
                 self.context().stats().damage_found += 1;
             }
