@@ -343,6 +343,20 @@ impl<'a> Errand<'a> {
         }
     }
 
+    /// Like [`Errand::carry_out`] for the `last` intents, when another timeline has begun since the commit. A restore may have
+    /// undone that, so the decision is read again.
+    pub async fn carry_out_anew(
+        self,
+        (id, anchor): (TransactionId, &Bytes),
+        key: &Bytes,
+    ) -> Result<bool, Error> {
+        let carry_out = async |errand: Errand| {
+            let (decision, _) = errand.decision(id, anchor, true).await?;
+            errand.carry_out((id, anchor), key.clone().into(), decision.verdict(), true).await
+        };
+        self.in_one_timeline(carry_out).await
+    }
+
     /// The decision of a receipt, if that is still to be tidied up. If not, it deals with the receipt.
     async fn trace(self, receipt: &Noted) -> Result<Option<Noted>, Error> {
         self.in_one_timeline(async |errand| errand.trace_once(receipt).await).await

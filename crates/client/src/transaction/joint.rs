@@ -35,7 +35,7 @@ use crate::recall::Recall;
 use crate::shared::Shared;
 use crate::types::CALL_KEYS_MAX;
 use crate::update::desk::Desk;
-use crate::update::{Needs, ShortValues, Staged, Update, short_values};
+use crate::update::{LAPSED, Needs, ShortValues, Staged, Update, short_values};
 
 /// The legs have this share of the time.
 const LEGS_SHARE: u32 = 8;
@@ -211,6 +211,9 @@ impl Coordinator {
                 if (number, verdict) == (0, Verdict::Apply) { Ok(true) } else { Err(Error::Busy) };
             while outcome == Err(Error::Busy) {
                 outcome = errand.carry_out((id, &anchor), place.clone(), verdict, true).await;
+                if (&outcome, verdict) == (&Err(LAPSED), Verdict::Apply) {
+                    outcome = errand.carry_out_anew((id, &anchor), &place.key).await;
+                }
                 if outcome == Err(Error::Busy) {
                     errand.pause(errand.shared.context().timing.tick).await;
                 }
