@@ -1,7 +1,7 @@
 # A replica sheds only behind its own child
 
-**The problem.** `salvage --lost` could drop keys that had had three copies. [The first fix](bug-a-last-replica-hides-keys.md) let a parent shed only once every replica had the child.
-Beside a dead box the keys then took their room twice, so [a second](bug-a-waiting-doubling-fills-the-boxes.md) shed all the same when room was short, and the hole was open again.
+**The problem.** `salvage --lost` could drop keys that had had three copies. [The first fix](bugs/a-last-replica-hides-keys.md) let a parent shed only once every replica had the child.
+Beside a dead box the keys then took their room twice, so [a second](bugs/a-waiting-doubling-fills-the-boxes.md) shed all the same when room was short, and the hole was open again.
 
 **The choice.** The rule was about the bucket, but the copy belongs to one replica. So the parent sheds as soon as the child is committed, and each replica is asked for itself: `Heard::may_shed_on`.
 A swap that would take moving keys from a replica first reads that replica's child. If that lags, the step raises it, and if that fails the replica lags in both.

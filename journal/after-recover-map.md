@@ -3,7 +3,7 @@
 ## The problem
 
 A lost map may have moved a replica. If its new box has forgotten that, the recovered map names the replica that was left behind. That one passes every check, and beside a replica that lags it answers with an older value.
-[Each fix](bug-recover-map-forgets-a-doubling.md) looked for one more trace of the move: marks on every slot of a freed array, records in the heap, a count in the nameplate. A box can lose any of those, so `…_a_replica_and_its_nameplate` stayed an expected failure.
+[Each fix](bugs/recover-map-forgets-a-doubling.md) looked for one more trace of the move: marks on every slot of a freed array, records in the heap, a count in the nameplate. A box can lose any of those, so `…_a_replica_and_its_nameplate` stayed an expected failure.
 
 ## Options
 

@@ -5,7 +5,7 @@
 The simulator had a rule that a mender waits for both witnesses before it activates a restarted replica. It had two forms.
 
 1. For each partition: the mender, or the workers, have reached both witnesses since the box started.
-2. The same, but only for the first replica of a disk under each boot. That came with [a fix](bug-one-partition-vouches-for-an-old-disk.md), to end a false alarm.
+2. The same, but only for the first replica of a disk under each boot. That came with [a fix](bugs/one-partition-vouches-for-an-old-disk.md), to end a false alarm.
 
 The second let one replica vouch for the disk, which is the very mistake that the fix removed. With the fix taken out and a change of menders, the first objected, and the second let a stale get pass.
 Under one mender both missed it, for they asked whether any verb had reached a witness, and not whether its note was read. Both ran only in seeds that began with three bare boxes, and in no script.

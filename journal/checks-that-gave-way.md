@@ -8,13 +8,13 @@ While witnesses were built, twenty checks were weakened, most of them just after
 | commit | what gave way | outcome |
 |---|---|---|
 | `21e57566` | Four tests of a lone fast clock ran only on hosts that call it unsynchronised. | Two pass with a synchronised one too. Two are expected failures: [see below](#what-no-clock-can-show). |
-| `079125e6` | Three promises were narrowed. | All three narrowings are struck. The export's was [fixed](bug-export-holds-half-a-transfer.md). A listing by an old list of gateways, and a disk that goes back under open connections, are expected failures. |
-| `ce6e7c63` | A test of scripts in transactions "nearly always" passed. | [Traced and fixed](bug-a-slow-transaction-forgets-its-own-script.md). |
+| `079125e6` | Three promises were narrowed. | All three narrowings are struck. The export's was [fixed](bugs/export-holds-half-a-transfer.md). A listing by an old list of gateways, and a disk that goes back under open connections, are expected failures. |
+| `ce6e7c63` | A test of scripts in transactions "nearly always" passed. | [Traced and fixed](bugs/a-slow-transaction-forgets-its-own-script.md). |
 | `fcd5e871`, `2159bb95` | The audit of securing skipped boxes whose lists were changing, and watermarks. | It demands exposure by the former list of a joint map, and by the only list of a new series. Watermarks stay out: one is no answer, it covers no later view, and the read that it covers is audited. That is by reading. |
 | `810ef896` | The ledger took back any commit that an unexposed disk had lost. | It keeps those whose version a caller was told. An answer with no version, such as a plain put's, is still judged only by the history. |
 | `337844dd` | A restarted box of a bare pool had to wait only for witnesses that held the replica. | It must wait for both listed witnesses. The change had also counted every voter that was no witness as heard in an election, which is undone too. |
 | `6c70ad80`, `b118f87c` | Searches of an unnoticed old disk beside a move, a restart or stale states were dropped. | Each is searched to the end with one write, and passes: 1.9 million, 1.4 million and 45,000 worlds. Two walks with three writes, one with restarts and one with stale states and damage, passed 300,000 worlds each. |
-| `62688c30` | Restores were tested with 30 ms of skew. | The full skew is back, and [its bug](bug-versions-fall-across-a-restore.md) has a file. |
+| `62688c30` | Restores were tested with 30 ms of skew. | The full skew is back, and [its bug](bugs/versions-fall-across-a-restore.md) has a file. |
 | `21e57566`, `0e31de95` | A hold could last longer by any doubt that its server reported. | The doubt may not exceed the distance between the slowest and the fastest simulated clock. In a sale with clocks an hour off that is still wide. Both seeds are pinned. |
 | `10c4c75a`, `a3630bf5` | Two rows of untraced failures were deleted. | They are open again in [TESTING.md](../TESTING.md#open). "A server uses a freed array" did not show in 10,000 seeds, and its cause is unknown. |
 
@@ -41,7 +41,7 @@ By reading, it asks only for disks whose replicas wait, and not for those whose 
 
 ## What no clock can show
 
-We attacked [the arguments](bug-one-wrong-clock-deletes-holds.md#what-no-design-can-do) that no design avoids these.
+We attacked [the arguments](bugs/one-wrong-clock-deletes-holds.md#what-no-design-can-do) that no design avoids these.
 
 - **A lone wrong clock is believed in the end.** That holds: a pool that has stood still reads the same bytes, and doubt must end by itself.
 - **A pool's only machine is believed at once after a reboot, if its host calls it synchronised.** That is a choice. A probation would save holds of up to 10 minutes from a lying time service,
@@ -50,7 +50,7 @@ We attacked [the arguments](bug-one-wrong-clock-deletes-holds.md#what-no-design-
   They would then end late after a pause of the machine, which looks the same.
 - **A pause of all clocks, while no other machine runs,** leaves no trace that any node could read. That holds while boxes have no clocks.
 - **A time to live loses its swap's transit.** It counts from a moment during its call, which is what is promised.
-- **A hold that is taken in doubt lasts too long.** That holds in a tie. It did not hold where a majority was about to decide, [which is fixed](bug-holds-in-flight-take-a-wrong-clock.md).
+- **A hold that is taken in doubt lasts too long.** That holds in a tie. It did not hold where a majority was about to decide, [which is fixed](bugs/holds-in-flight-take-a-wrong-clock.md).
 
 ## Fixes that had no test
 
@@ -67,7 +67,7 @@ Each test below was seen to fail with its fix taken out.
 | `9861850c` | `trust-disk` was refused beside a hung disk. | `a_disk_is_trusted_while_the_third_hangs` |
 | `00c7270c` | A get circled, and a reconnection cost a belief. | Older scripts find both, and planted bugs name them. |
 | `cb5a4d0d` | A get was answered after its deadline. | `a_get_ends_by_its_deadline_though…` |
-| `9b322fd7` | An absorbed put retried until its deadline. [It still did.](bug-an-absorbed-put-is-absorbed-again.md) | `a_put_runs_again_if_the_one_that_absorbed_it…` |
+| `9b322fd7` | An absorbed put retried until its deadline. [It still did.](bugs/an-absorbed-put-is-absorbed-again.md) | `a_put_runs_again_if_the_one_that_absorbed_it…` |
 | `62688c30` | A late voucher counted as missing. | `a_writer_in_doubt_asks_again…` |
 | `9e4f4a2f` | A drain gave the votes to unchecked disks. | `a_drain_leaves_the_votes_to_no_bare_majority…` |
 | `9e2ee48b` | Lost notes began no new series. | `disks_whose_notes_are_lost…` |
@@ -86,7 +86,7 @@ The reviewer had written none of these changes.
 | change | as strict as before? | outcome |
 |---|---|---|
 | The model of commit notes: the deep search lost a view. | No. | It is back. With the two changes below, three writes and three views pass in 91,930,762 worlds. |
-| The same model: a stale read counted only after its reader had left notes. | No. A server that remembers a rank as secured leaves none. | The former check fails, also where the code does ask the notes. It is back for the ancestors of the committed state, and passes. Its counter-example with twins led to [three wrong answers](bug-equal-ranks-pass-for-three-copies.md) in the code. |
+| The same model: a stale read counted only after its reader had left notes. | No. A server that remembers a rank as secured leaves none. | The former check fails, also where the code does ask the notes. It is back for the ancestors of the committed state, and passes. Its counter-example with twins led to [three wrong answers](bugs/equal-ranks-pass-for-three-copies.md) in the code. |
 | The same model: a step did at once what changed nothing, "for later it could only fail". | No. A note that objects may later be past the state, and a copy may be needed once its slot has gone back. | Both now wait. The small search passes in 8,782,078 worlds, where it had 5,082,923. All seven omissions are still found. |
 | The audits of labels, of securing and of holds, and the ledger | Stricter, by reading. | One exemption is new: a map may keep one replica. Only the scripts that give up two boxes set it. |
 | The scripts of clocks and of exports | Stricter, by reading. | Each former case still runs, with the same demands. |

@@ -89,8 +89,8 @@ pool without meta, a get of an expired key is unavailable.
 
 ## Limits
 
-- A machine that starts alone with a wrong clock [cannot know](bug-one-wrong-clock-deletes-holds.md#what-no-design-can-do). Nor can a pool in which most machines are wrong alike.
-- A machine whose clocks have all stood still [learns of it from the other nodes' readings](bug-hold-after-a-suspend-vanishes.md), so only if some ran meanwhile.
+- A machine that starts alone with a wrong clock [cannot know](bugs/one-wrong-clock-deletes-holds.md#what-no-design-can-do). Nor can a pool in which most machines are wrong alike.
+- A machine whose clocks have all stood still [learns of it from the other nodes' readings](bugs/hold-after-a-suspend-vanishes.md), so only if some ran meanwhile.
 - A hold that outlasts the 10 minutes after a step forward ends on time by the new clock, and so early by a stopwatch. Any design that comes to believe the new clock does that: a deadline does not say which clock set it.
 - A hold that is taken while a clock is an hour fast, and not outvoted, lasts an hour too long.
 - A mender that stands by does not vote, and is checked when it comes to lead.

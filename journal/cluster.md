@@ -24,7 +24,7 @@ A second trap: if `SET k 1` is redirected and the `SET k 2` behind it is served,
 took a new map only when it had no command waiting. A reader showed that this is not enough, since the rest of a pipeline may still be on its way. Now a gateway stops redirecting a hash slot only when it
 becomes that slot's home, or the other has died. Redis Cluster has that much too.
 
-A third is in `SCAN` and `DBSIZE`, which cluster clients send to every node: see [listings](bug-cluster-listings-repeat.md).
+A third is in `SCAN` and `DBSIZE`, which cluster clients send to every node: see [listings](bugs/cluster-listings-repeat.md).
 
 ## Load: built, and taken out
 

@@ -14,7 +14,7 @@ A script that needs a coincidence says so with `scene`, and gets another pool. I
 ## What other luck showed
 
 All 963 tests ran on the new pools, and six failed. All but the 37 slowest then ran with `DICE=1`, and four more failed. Others were known to fail with `SEEDS=10`.
-One was [a bug](bug-a-drought-ends-with-its-lease.md).
+One was [a bug](bugs/a-drought-ends-with-its-lease.md).
 
 These scripts had not set their scenes. Their verdicts are as they were.
 
@@ -47,7 +47,7 @@ An expected failure that only some seeds meet fails when luck cures it, and judg
 | `a_write_is_done_though_the_network_has_just_become_slow` | `most_writes_are_done_though…`, on all 40 seeds, with meta's default patience | At most 65% unknown or refused; 15 of 40. |
 | `a_full_pool_with_the_smallest_boxes_takes_the_largest_delete` | `…_or_refuses_it_whole`, on three pools | Five pools in six refuse, so it has no limit. It now demands that a refusal leaves the key, and a success does not. |
 | `no_increment_waits_for_a_combiner_that_is_cut_off`, which passed on its two seeds | `few_increments_wait_for…`, on six | **This is looser.** After four of 16 stops an increment may be late, if it is done. See below. |
-| `no_call_is_refused_in_a_long_line…`, `few_calls_are_refused…` | `a_snapshot_is_not_starved_by_transfers`, on 40 seeds | At most two may have a refused snapshot, where five or six had. [A line now gives way](bug-transactions-abort-each-other.md#a-long-line-of-transfers). |
+| `no_call_is_refused_in_a_long_line…`, `few_calls_are_refused…` | `a_snapshot_is_not_starved_by_transfers`, on 40 seeds | At most two may have a refused snapshot, where five or six had. [A line now gives way](bugs/transactions-abort-each-other.md#a-long-line-of-transfers). |
 | the sale's seeds 1586, 2156, 242, 6457 and 6126 | the two scripts of `clock_starts.rs`, and five more seeds | Each script was seen to fail with the bug that its seeds had found. Both bugs are planted. |
 
 **The uneven network.** Its test had 32 seeds and a limit of 3%, and failed at 73de2fb3. Groups of 32 gave 2.27, 1.50, 2.32 and 2.01% before that commit, and 3.04, 1.90, 1.67 and 1.92% with it, so luck decided.
@@ -55,7 +55,7 @@ The limit of 2.7% was chosen after those runs. The first twelve seeds once gave 
 
 **A combiner that is cut off.** The old test failed on 2 of 12 seeds with the old dice, and on 6 of 12 with the new. An increment of another server is done only when the combiner is back, after 0.9 s.
 In the one trace that was read, the swap had reached the primary, and the post and its stub were on the other two boxes. The likely cause is that the drafts of the receipts, which travel beside the swap, had not arrived.
-The poster then knows that its increment was applied, and not its sum. [That is cured now](bug-a-combiner-comes-back-late.md).
+The poster then knows that its increment was applied, and not its sum. [That is cured now](bugs/a-combiner-comes-back-late.md).
 
 **With `DICE=2`** 999 tests ran on later code. Two failed that passed with the usual dice: the snapshots above, and `a_write_whose_home_is_late…`, whose probe was refused ten times in a row. That was not traced.
 `a_write_that_has_waited_for_a_rival_knows…` failed on 3 seeds of 20. A search on one box had overwritten what another had told, that room is on its way. That is mended, and one seed of 30 still says that the pool is full.

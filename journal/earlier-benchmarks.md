@@ -33,10 +33,10 @@ The processors waited for the host for 0.3% of the time at most. No call failed.
 
 The journal names four causes on the path of these calls. They were not measured apart, and nothing has been tuned since.
 
-- [A get hears all three replicas](bug-slot-that-goes-back.md). It takes three frames and not two, and waits for the slowest.
-- [A write's copies go in order](bug-primary-gives-a-rank-twice.md), and it waits for both while the followers are prompt. It takes four round trips and not three.
-- [Summaries are set by CAS again](bug-late-copy-hides-a-write.md), so a put takes twelve atomics and not three. [Its location hint](bug-forgotten-slot-beside-late-boxes.md) takes a thirteenth, on boxes without disks.
-- [Answers and the next write wait for the second follower](bug-primary-gives-a-rank-twice.md#an-answer-rested-on-the-first-follower-alone), and [a read of a state on two boxes notches them](bug-old-disk-is-believed.md).
+- [A get hears all three replicas](bugs/slot-that-goes-back.md). It takes three frames and not two, and waits for the slowest.
+- [A write's copies go in order](bugs/primary-gives-a-rank-twice.md), and it waits for both while the followers are prompt. It takes four round trips and not three.
+- [Summaries are set by CAS again](bugs/late-copy-hides-a-write.md), so a put takes twelve atomics and not three. [Its location hint](bugs/forgotten-slot-beside-late-boxes.md) takes a thirteenth, on boxes without disks.
+- [Answers and the next write wait for the second follower](bugs/primary-gives-a-rank-twice.md#an-answer-rested-on-the-first-follower-alone), and [a read of a state on two boxes notches them](bugs/old-disk-is-believed.md).
 
 **A noisy host costs the fixed store more.** Where the processors waited for 0.6 to 2.5% of the time, `onsale` gave 1,003, 913 and 517 at f644425, and 0, 216 and 357 at 9494682.
 Cluster clients got 254, 273 and 4.75, against 11.6, 6.61 and 122.

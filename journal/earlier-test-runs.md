@@ -235,8 +235,8 @@ for timers, and the frames show the load.
 | The large models | `bdca0ee` | The other 16 of a bucket, the 6 of the map and those of twins pass. The five random walks pass with 2 million worlds each, a tenth of their default. |
 | Each of the six fuzzers, for three minutes on a busy machine | `bdca0ee` | Nothing was found, in 30,000 to 900,000 inputs each. |
 
-Both failed seeds [have been traced](tighter-excuses.md#four-seeds-that-were-traced-later). The last search of a million seeds was of format 4, at `214e4c9`: [9 failed](bug-six-alarms-of-the-search.md), none by a wrong answer.
-Two seeds of a later search [lost an acknowledged write](bug-a-revoked-lease-hides-a-write.md) to a box that forgot a flushed swap.
+Both failed seeds [have been traced](tighter-excuses.md#four-seeds-that-were-traced-later). The last search of a million seeds was of format 4, at `214e4c9`: [9 failed](bugs/six-alarms-of-the-search.md), none by a wrong answer.
+Two seeds of a later search [lost an acknowledged write](bugs/a-revoked-lease-hides-a-write.md) to a box that forgot a flushed swap.
 
 ### The check of the promises
 

@@ -52,7 +52,7 @@ A wrong guess: nodes took an export for dead after the time in which they hang u
 
 ## What is left
 
-- A write from before the announcement that lay on one replica alone was listed here as harmless. It [tore exports](bug-export-holds-half-a-transfer.md).
+- A write from before the announcement that lay on one replica alone was listed here as harmless. It [tore exports](bugs/export-holds-half-a-transfer.md).
 - A box that restarts does not count again, so an export of hours fails if two boxes of one partition restart in turn. It could be given the notice and a grace, and count from the next confirmation on.
 - Writes also keep for partitions that have been read already.
 - One thread reads.

@@ -1,6 +1,6 @@
 # Three atomics for a put
 
-**This choice has been undone:** [a late copy could hide a write](bug-late-copy-hides-a-write.md). A put takes twelve atomics.
+**This choice has been undone:** [a late copy could hide a write](bugs/late-copy-hides-a-write.md). A put takes twelve atomics.
 
 **Problem.** An overwrite took 9 CASes and an insert 12. Three swap heads, and the rest set the words of the summaries, so that the loser of a race
 leaves the winner's summary alone ([layout.md](layout.md)). A card does about 2 million atomics a second, by public benchmarks, so three boxes would take 0.67 million puts.

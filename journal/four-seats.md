@@ -7,7 +7,7 @@ In racks of 2 + 1 + 1, 2 + 2 + 1 and 3 + 2 + 1 boxes with no witness-only box, o
 No rack may have most of a list, or its loss would stop keys that have two replicas. A box that is alone in one of three racks has only two racks to take witnesses from, so neither three nor five can be spread.
 It got one from each. Either could then take a note alone, and so a restart needed both. One dead witness left the disk unprovable, and the box has a replica of every partition.
 
-It used to get through by [a bug](bug-one-partition-vouches-for-an-old-disk.md), whose fix held back all replicas of such a box until all had caught up.
+It used to get through by [a bug](bugs/one-partition-vouches-for-an-old-disk.md), whose fix held back all replicas of such a box until all had caught up.
 
 ## The options
 

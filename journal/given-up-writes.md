@@ -15,7 +15,7 @@ None of these was timed. With the one that was kept, 20,000 `SET`s from 100 conn
 | Ask the event loop | Its news can be older than the base, and the socket may belong to another thread, which may be paused. |
 | One `epoll` set of all clients' hang-ups | One call however many writes. But the kernel calls back into that set for every packet of every client, reads included, and all threads share it. |
 | One `poll` for each write | A system call for each write. |
-| One `poll` of the writes that a frame has woken (kept) | Each yields once, and the first to go on asks for all. Reads pay nothing. A home holds [the socket itself](bug-tls-loses-the-last-replies.md), and only during the look. |
+| One `poll` of the writes that a frame has woken (kept) | Each yields once, and the first to go on asks for all. Reads pay nothing. A home holds [the socket itself](bugs/tls-loses-the-last-replies.md), and only during the look. |
 
 ## Which closes count
 
@@ -63,7 +63,7 @@ That has a cost where many gateways put one key. It was measured in the simulato
 ## Deleted
 
 The looks for a close at a connection's start, after each read that followed a pause, after a slow command and at a stop, and two separate guesses at how long a client had stayed.
-[The rule for long pauses](bug-a-pipeline-trickles-in-after-a-pause.md) stays, for it also covers a close that has not come.
+[The rule for long pauses](bugs/a-pipeline-trickles-in-after-a-pause.md) stays, for it also covers a close that has not come.
 
 ## What is left
 

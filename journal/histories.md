@@ -3,7 +3,7 @@
 ## The problem
 
 Nobody told the pool that its boxes had been put back to a copy. A disk that had been left out was then the newest by every count, and the pool had to infer that it belonged to a future that was given up.
-[Lineages, floors and notches](bug-a-disk-from-before-a-restore-returns.md) did that in most cases, after three rounds of fixes. Two were left, and both showed on real processes:
+[Lineages, floors and notches](bugs/a-disk-from-before-a-restore-returns.md) did that in most cases, after three rounds of fixes. Two were left, and both showed on real processes:
 
 | the copy | what came back |
 |---|---|

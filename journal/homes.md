@@ -100,7 +100,7 @@ Not built: overlapping a write's look with the reads before it, which would save
 ## What crosses threads
 
 A call is sent as a closure with an absolute deadline, and its outcome comes back the same way. Memory accounts stay with the connection's thread. An update takes what it needs
-from its home's workspace, and if that has none at hand, runs on the connection's thread as before. If the home does not answer by the deadline, a write is [called off and refused](bug-a-late-home-leaves-writes-unknown.md), or is `UNKNOWN` if it has been sent.
+from its home's workspace, and if that has none at hand, runs on the connection's thread as before. If the home does not answer by the deadline, a write is [called off and refused](bugs/a-late-home-leaves-writes-unknown.md), or is `UNKNOWN` if it has been sent.
 The simulator runs each thread as a process of its own, so it can pause or cut off a home alone.
 
 We did not use the runtime's channels. Waking a task on another thread took a global lock and a system call, even if that thread was polling.

@@ -10,7 +10,7 @@ A shorter grace would turn those refusals into unknown writes on the paused gate
 
 ## One frozen meta stopped puts
 
-Frozen for 4 s at 78% full, it cost 3,449 puts. The mender already [stood in](bug-gets-refused-without-meta.md) for gets and deletes, and had been kept from doing so for puts.
+Frozen for 4 s at 78% full, it cost 3,449 puts. The mender already [stood in](bugs/gets-refused-without-meta.md) for gets and deletes, and had been kept from doing so for puts.
 Now a put that finds no room asks for it too, and waits for its heartbeat as for meta's.
 
 A large box takes longer to sweep than a put can wait. So the leader also looks at the beat each second, and at the free list where that stands still. It sweeps when a quarter of the room has gone, and less than a quarter of the box is left.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A second run of `ppool upgrade` deleted the first one's keys, and then copied. That took [two](bug-a-repeated-upgrade-brings-keys-back.md) [rounds](bug-an-overtaken-upgrade-still-writes.md) of fixes, and one hole stayed, by reading:
+A second run of `ppool upgrade` deleted the first one's keys, and then copied. That took [two](bugs/a-repeated-upgrade-brings-keys-back.md) [rounds](bugs/an-overtaken-upgrade-still-writes.md) of fixes, and one hole stayed, by reading:
 the first run's last swap lies on its primary alone, the second run's scan does without that box, and a later step commits the key. Deleting can only remove what a scan shows.
 
 ## Options

@@ -1,7 +1,7 @@
 # Which clients may wait for a long pipeline
 
 **Problem.** A client with no name allowed 3 s for all replies, and then sent its pipeline again. One pipeline of 11,096 `INCR`s left counters at 4, with no fault. Valkey served it once.
-Writes on different tags run one after another here, so a pipeline that Valkey answers in milliseconds takes seconds. Only [go-redis](bug-go-redis-sends-a-slow-pipeline-again.md) was refused in time.
+Writes on different tags run one after another here, so a pipeline that Valkey answers in milliseconds takes seconds. Only [go-redis](bugs/go-redis-sends-a-slow-pipeline-again.md) was refused in time.
 
 | option | verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Planted bugs that were missed
 
-Two runs of the table, before and after [copies went in order](bug-primary-gives-a-rank-twice.md), missed some thirty bugs. No miss led to a fault in the store.
+Two runs of the table, before and after [copies went in order](bugs/primary-gives-a-rank-twice.md), missed some thirty bugs. No miss led to a fault in the store.
 Mostly a newer rule had come to stand in front of an older one, so that its script passed without ever getting there. So run the table after each change of the protocol.
 
 ## The script no longer got there

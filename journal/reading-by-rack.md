@@ -2,7 +2,7 @@
 
 **Problem.** A get read its value from the bucket's second follower, which is in another zone two times in three.
 
-**The obvious way is wrong.** If all three slots show one rank, any replica seems to do. But a primary that has forgotten a write may have [another state at that rank](bug-primary-gives-a-rank-twice.md), and a summary has no room for the author.
+**The obvious way is wrong.** If all three slots show one rank, any replica seems to do. But a primary that has forgotten a write may have [another state at that rank](bugs/primary-gives-a-rank-twice.md), and a summary has no room for the author.
 
 | option | crosses zones | |
 |---|---|---|

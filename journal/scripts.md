@@ -19,7 +19,7 @@ same commands on the same `Draft`, so a transaction with a slow script in it nee
 The first lane counts processor time and not wall time. Otherwise a busy machine would send a hot key's scripts to the slow lane.
 A page fault still can, so a script that loses its race in the slow lane begins again in the first.
 
-A slow script that may write has since come to [close its keys](bug-slow-script-commits-in-the-past.md), so what is said here of its races is history.
+A slow script that may write has since come to [close its keys](bugs/slow-script-commits-in-the-past.md), so what is said here of its races is history.
 
 **An error undoes the script.** Redis keeps what a script wrote before it raised an error. Here the first word of an error says whether the
 command was applied, and undoing costs nothing. A script that counts on Redis's way will notice.

@@ -62,7 +62,7 @@ Now that no sleep outlasts a claim, `puts_do_not_sleep_until_a_turn…` passes w
 
 ## Hot keys on a slow network
 
-The failures below have [since been traced](bug-hot-keys-fail-with-no-fault.md).
+The failures below have [since been traced](bugs/hot-keys-fail-with-no-fault.md).
 
 On 48 machines, with a round trip of about 7 ms, 24 gateways race for the hottest keys. A few calls then miss their deadline with no fault, and a connection's other writes wait
 behind the slow one ([BENCHMARKS.md](../BENCHMARKS.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without

@@ -25,8 +25,8 @@ All but the third of these fail at `213492d` too.
 | 1,000,000,000,847 | The faulty primary lost a swap, and then the twin's record. So the ledger first met the twin on a sound box. | A false alarm, mended. |
 | 1,000,000,001,065 | The faulty box lost the swap of its level, so the ledger took its new slots for heap, and missed a commit. | A false alarm. The ledger now goes by the map. |
 | 1,000,000,008,273 | A lost swap of a segment's word gave it to two writers. A head came back with another record, and a stale swap won. | The first narrower rule was too narrow. |
-| 1,000,000,013,672 | Twins. The first follower had just revoked one author's lease, so that one copied to the second alone. A put was absorbed by the other twin, and lost. | **A wrong answer,** of [this kind](bug-primary-gives-a-rank-twice.md#what-is-left). |
-| 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** [fixed](bug-a-revoked-lease-hides-a-write.md). |
+| 1,000,000,013,672 | Twins. The first follower had just revoked one author's lease, so that one copied to the second alone. A put was absorbed by the other twin, and lost. | **A wrong answer,** of [this kind](bugs/primary-gives-a-rank-twice.md#what-is-left). |
+| 1,000,000,020,675 | A write was on two boxes, for the third lacked room. One's slot went back, and the other revoked a writer's lease, who changed the view without it. | **A lost write,** [fixed](bugs/a-revoked-lease-hides-a-write.md). |
 | 95,008,512 | Two boxes went down at once, while the mender's first session with the third was late. One came back empty, and the other was doubted. | A doubt that [has a cause](#four-seeds-that-were-traced-later). It is not excused. |
 
 The ledger also counted a copy as a commit that the faulty box had taken against a promise which it had forgotten. It no longer does, if that head can have come back.
@@ -46,7 +46,7 @@ Two of CI's 10,000 seeds failed, and neither by a wrong answer. Both are known i
 
 - Seed 469: two of four boxes went down, the next round of stamps ended the term, and a third box went 25 ms later. No mender saw that, so its disk waits beside an old third, as it must.
   The search took only a gap of two rounds for unseen. Now it also counts a box whose last stamp came when the majority was gone. To count every box as lost when a term ends was not built, for it would believe a disk that has run on unwatched.
-- Seed 2291: [two boots looked alike](bug-old-disk-is-believed.md#boots-that-look-alike), and a damaged third box was kept. For a while the operator dropped that copy. The store has since been changed, and that excuse is gone.
+- Seed 2291: [two boots looked alike](bugs/old-disk-is-believed.md#boots-that-look-alike), and a damaged third box was kept. For a while the operator dropped that copy. The store has since been changed, and that excuse is gone.
 
 ## Four seeds that were traced later
 
@@ -54,8 +54,8 @@ None is a wrong answer. The store was not changed for them, and no excuse was ad
 
 | seed | cause | |
 |---|---|---|
-| 4806 at `9494682` | One box went, and the mender saw that. The second cost it its majority, so the third went unseen, and its disk hung when it was back. The first was then doubted: [three boxes that go in turn](bug-old-disk-is-believed.md#three-boxes-that-go-in-turn). | The kind of seed 469. It passes at that commit once the search has the rule for that seed. |
-| 95,008,512 at `213492d` | The mender had no session with one box, and a second reset its connection amid a round of stamps. That ended the term. The third had lost power 0.2 ms before, which nobody could know yet, so its end went unseen. The second came back empty. | The known issue of [an unwatched disk beside an empty one](bug-old-disk-is-believed.md#an-unwatched-disk-beside-an-empty-one). The search goes by which boxes were up, and so does not know that the term had ended. |
+| 4806 at `9494682` | One box went, and the mender saw that. The second cost it its majority, so the third went unseen, and its disk hung when it was back. The first was then doubted: [three boxes that go in turn](bugs/old-disk-is-believed.md#three-boxes-that-go-in-turn). | The kind of seed 469. It passes at that commit once the search has the rule for that seed. |
+| 95,008,512 at `213492d` | The mender had no session with one box, and a second reset its connection amid a round of stamps. That ended the term. The third had lost power 0.2 ms before, which nobody could know yet, so its end went unseen. The second came back empty. | The known issue of [an unwatched disk beside an empty one](bugs/old-disk-is-believed.md#an-unwatched-disk-beside-an-empty-one). The search goes by which boxes were up, and so does not know that the term had ended. |
 | 97,009,187 at `bdca0ee` | A stamp reached only the first of its two copies. The mender read it there when it reconnected, and that copy was then damaged. The other shows the stamp before, so the box was accused. | The box does lack a stamp that it had flushed, but the search excuses no accusation by noise. With that one check left out for damaged stamps, the seed heals and passes. |
 | 1,000,000,200,152 at `bdca0ee` | The faulty box forgot the first state of a view, and the view was begun again from a later, committed state. The ledger took the forgotten state for the only possible parent. | A false alarm, mended: on such a box, a state that names its base has that for its parent. The bucket is judged as before. |
 

@@ -1,10 +1,10 @@
 # A time to live takes no guard
 
-**The problem.** A time to live ran from when its write took effect. Boxes have no clock, so each such write first committed a [guard](bug-slow-script-commits-in-the-past.md). A seat hold, which is the store's main write,
+**The problem.** A time to live ran from when its write took effect. Boxes have no clock, so each such write first committed a [guard](bugs/slow-script-commits-in-the-past.md). A seat hold, which is the store's main write,
 cost two puts.
 
 **The choice.** A client cannot tell when its write took effect, only that it was after it sent the command. So a time to live counts from a reading of the pool's time during the call, and the write is then one with a fixed deadline.
-A run whose reading has grown old before its swap is [made again](bug-a-write-that-waits-loses-its-time-to-live.md), as before.
+A run whose reading has grown old before its swap is [made again](bugs/a-write-that-waits-loses-its-time-to-live.md), as before.
 
 Not built: to add some slack to each deadline, and to correct it by a second write if the first turns out late. Another write of the key may come between the two, and `TTL` would show the slack.
 

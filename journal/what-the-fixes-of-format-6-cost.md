@@ -14,7 +14,7 @@
 | one gateway | 218, **209**, 224 | 217, 221, **193** | 1.00 |
 | cluster clients | 402, 420, **396** | 395, **371**, 413 | 0.98 |
 
-The library was still level at c4618a83. So the cost is that of [a combiner's permits](bug-a-combiner-comes-back-late.md), of [location hints that are set by CAS](bug-forgotten-slot-beside-late-boxes.md), or of both.
+The library was still level at c4618a83. So the cost is that of [a combiner's permits](bugs/a-combiner-comes-back-late.md), of [location hints that are set by CAS](bugs/forgotten-slot-beside-late-boxes.md), or of both.
 
 ## Overload
 

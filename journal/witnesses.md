@@ -6,7 +6,7 @@ A key lives on A, B and C. A write is acknowledged by A and B while C is out. Th
 If A had its right disk, the same two boxes would have to serve. Nothing on A tells the cases apart, for whatever is written there goes back with the image.
 
 Format 5 guessed. The mender stamped each box ten times a second, and believed a disk if it had seen that box go down. Each image that slipped through added a mechanism:
-hearings, accusations, notes on holders, and a third box that was set aside and compared ([the whole history](bug-old-disk-is-believed.md)). It still erred both ways.
+hearings, accusations, notes on holders, and a third box that was set aside and compared ([the whole history](bugs/old-disk-is-believed.md)). It still erred both ways.
 A young image lost writes. And sound disks were refused until an operator came, after something as plain as a power failure that took two seconds. Seven known issues had this cause.
 
 That entry proves that no design serves from any two boxes, safely, with nothing else in reach. So something else must be in reach, and the question is what.
@@ -94,6 +94,6 @@ When a later view has begun, that state has too few holders for good, and the ta
 - **A connection that outlives the rollback,** as when a virtual machine goes back with its memory, or bytes change behind an RDMA card. A pass lasts as long as its connection, so that is noticed at the next check:
   a new lease, a node that wakes after 3 s, or the mender's tick. The model loses a write to this fault (`ConnectionSurvives`).
 - **Three bare boxes** miss a disk that goes back without a restart while another box is out, for it passes by the notes in reach. And if all restart and one is empty, the other two wait for `trust-disk`, where format 5 served.
-- **A medium that forgets one write** is no image of one instant, and its notch may be current. The [twins' rules](bug-primary-gives-a-rank-twice.md) deal with it while the other two boxes are in reach.
+- **A medium that forgets one write** is no image of one instant, and its notch may be current. The [twins' rules](bugs/primary-gives-a-rank-twice.md) deal with it while the other two boxes are in reach.
 - **With a replica and most of a holder's witnesses out, calls are refused.** The proof above leaves no other safe answer.
 - **A restore of all boxes must include the witness-only ones,** or empty them. To a witness that has stayed, it is three old disks.

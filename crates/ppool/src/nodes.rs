@@ -93,7 +93,7 @@ pub struct MenderArgs {
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
     // As meta's --metrics. A mender then also compares replicas, and reads 1.5 MB every ten seconds for that
-    // (journal/bug-status-and-check-say-too-much.md).
+    // (journal/bugs/status-and-check-say-too-much.md).
     #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// The embedded catalog [default: catalog.redb beside the pool file]
@@ -118,7 +118,7 @@ pub struct MenderArgs {
     etcd_key: Option<PathBuf>,
     /// The user to log in to etcd as
     // With the next. Gain: the mender works with an etcd that has users. Off, because they need your own user. Give
-    // them once etcd has had `auth enable` (journal/bug-etcd-refuses-and-nobody-says-why.md).
+    // them once etcd has had `auth enable` (journal/bugs/etcd-refuses-and-nobody-says-why.md).
     #[arg(long, value_name = "NAME", requires_all = ["etcd", "etcd_password_file"])]
     etcd_user: Option<String>,
     /// A file with that user's password

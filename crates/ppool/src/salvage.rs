@@ -23,7 +23,7 @@ pub struct Args {
     all: bool,
     /// Give up this box, and serve the keys that then have one replica from that one. Those that have none are lost. May be repeated
     // Gain, not measured: keys that have lost two boxes serve again. Off, because the box may have their latest writes.
-    // Name one only if its disk is gone for good (journal/bug-keys-with-one-replica-stay-closed.md).
+    // Name one only if its disk is gone for good (journal/bugs/keys-with-one-replica-stay-closed.md).
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["buckets", "all"])]
     lost: Vec<String>,
     /// Their keys may go back to older values, vanish, or return after a delete

@@ -26,7 +26,7 @@ pub struct RecoverArgs {
     accept_loss: bool,
     /// Do not wait for this box, and give up the writes that later maps may have moved to it. May be repeated
     // Gain, not measured: the command goes on without that box. Off, because the box may have the latest writes. Name
-    // one only if it cannot be started (journal/bug-recover-map-forgets-a-doubling.md).
+    // one only if it cannot be started (journal/bugs/recover-map-forgets-a-doubling.md).
     #[arg(long, value_name = "ADDRESS")]
     lost: Vec<String>,
 }
