@@ -30,6 +30,6 @@ The table is of d7466306. The same came back with the primary: one run of CI ref
 Seven runs with cores of their own, on links that stall, then kept every verdict, and their slowest call in a spell that allows no refusal took 866 ms.
 
 **What the runs found**
-- A hot get's cost had grown, because [writers split races](taking-turns.md#wary-and-bold-writers). `race` is excused nothing.
+- A hot get's cost had grown, because [writers split races](taking-turns.md). `race` is excused nothing.
 - Seven calls were refused after 300 ms, when connections were reset beside a lost box. One dropped connection could make a box count as down, so a box must now have failed for those 300 ms itself.
   That cause is a guess. A script in which two boxes drop connections in turn was refused with the change too, and is not in the tests. So the change has no test.

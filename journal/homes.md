@@ -10,7 +10,7 @@ few boxes. They had tried whole gateways as homes. Most Redis clients are not cl
 
 The figures below are `onsale-wide` on 24 boxes, with 300,000 to 500,000 keys, in runs of 1.5 to 3 s. The machine is a 32-core EPYC guest whose system calls are about twice as
 slow as those of the machines in older entries, and whose host at times took 1 to 4% of its time. That decides any p99, so we compared peaks and medians.
-Single runs differ by a tenth. [BENCHMARKS.md](../BENCHMARKS.md) has the careful figures.
+Single runs differ by a tenth. [The earlier benchmarks](earlier-benchmarks.md) have the careful figures.
 
 ## Few boxes for each home
 

@@ -2,7 +2,7 @@
 
 **Problem.** The baseline did the on-sale at about a third of the bare ceiling, with a tail of tens of milliseconds at
 any load. These are the bottlenecks in the order that we met them. Figures are single runs made while looking, most on a
-machine that others were using; BENCHMARKS.md has the careful ones.
+machine that others were using; [the earlier benchmarks](earlier-benchmarks.md) have the careful ones.
 
 1. **The scheduler.** 28 busy threads used 8 to 12 of 32 cores: a woken thread is placed beside its waker. Giving each a
    core *lost* at first (1.2 against 1.6 million a second, p99 6 against 1.5 ms), because whatever else ran was put on

@@ -113,4 +113,4 @@ spare byte for the kind of value. The summary's "read the record" flag serves an
 We expected the product to shrink, and **it grew from 15,020 to 19,773 lines** of code, without comments and tests. The client with the two crates that
 came out of it went from 3,989 to 5,726, of which 694 are the protocol. The mender went from 2,934 to 3,460. Most of the rest is the limits of the gateway
 (1,106) and authentication. The rules are now few and in one place, but clocks, reserves of space, vetting and quarantine all took code to drive.
-[BENCHMARKS.md](../BENCHMARKS.md) has the cost in speed.
+[The earlier benchmarks](earlier-benchmarks.md) have the cost in speed.

@@ -65,7 +65,7 @@ Now that no sleep outlasts a claim, `puts_do_not_sleep_until_a_turn…` passes w
 The failures below have [since been traced](bugs/hot-keys-fail-with-no-fault.md).
 
 On 48 machines, with a round trip of about 7 ms, 24 gateways race for the hottest keys. A few calls then miss their deadline with no fault, and a connection's other writes wait
-behind the slow one ([BENCHMARKS.md](../BENCHMARKS.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without
+behind the slow one ([figures](earlier-benchmarks.md#on-separate-machines)). In single runs the on-sale did 583 thousand calls a second, 562 without its increments, and 1,100 without
 its conditional writes. So those are the slow ones. With even delays the simulator shows nothing of this. With late frames it shows a part:
 
     cargo xtask sim crowd --servers 48 --depth 20 --keys 20 --late-one-in 10 --boxes 12 --round-trip-us 4000 --round-trips 600 --acts put,...

@@ -1,6 +1,6 @@
 # What the fixes since a151d91d cost: earlier runs
 
-[BENCHMARKS.md](earlier-benchmarks.md#what-the-fixes-since-a151d91d-cost) has the latest.
+[Another entry](earlier-benchmarks.md#what-the-fixes-since-a151d91d-cost) has the latest.
 
     ppool bench workloads/onsale.toml --keys 300000 --seconds 3
     ppool bench workloads/onsale.toml --keys 300000 --seconds 3 --gateways 1

@@ -21,7 +21,7 @@ A first version asked only whether they are out at that moment. In the simulator
 
 **Another.** The wait for a place came before a call's deadline began. It now counts against it (`the_wait_for_a_place_counts…`), so such a call may have only half of the timeout left.
 
-**Cost.** [The figures](../../BENCHMARKS.md#overload).
+**Cost.** [The figures](../earlier-benchmarks.md#overload).
 
 ## Clients that reconnect
 

@@ -15,8 +15,8 @@ pub struct Args {
     /// Answer Redis Cluster's protocol, and share the keys out with the pool's other gateways that do
     // Gain: each key has one gateway, so gateways do not race on hot keys (journal/cluster.md). On separate machines
     // before format 5, no call failed, against up to 653 in a run with plain clients, but it was no faster: 468 to 479
-    // thousand a second against 451 to 724 (BENCHMARKS.md). Off, because plain clients do not understand MOVED. Turn it
-    // on for cluster clients, if many gateways write the same hot keys.
+    // thousand a second against 451 to 724 (journal/earlier-benchmarks.md). Off, because plain clients do not understand
+    // MOVED. Turn it on for cluster clients, if many gateways write the same hot keys.
     #[arg(long)]
     pub cluster: bool,
     /// Where cluster clients reach this gateway [default: --listen]
@@ -59,8 +59,8 @@ pub struct Args {
     pub allow_flush: bool,
     /// Which of a connection's pipelined commands keep their order
     // Gain of `key`, before format 5: 1,095 to 1,294 thousand calls a second against 737 to 824, with 32 in flight on a
-    // connection (BENCHMARKS.md). Off, because a client cannot know that it was given less than Redis's order. Choose
-    // it for pipelines of unrelated requests (journal/pipelines.md).
+    // connection (journal/earlier-benchmarks.md). Off, because a client cannot know that it was given less than Redis's
+    // order. Choose it for pipelines of unrelated requests (journal/pipelines.md).
     // Gain of `serial`: each write is one, not two, and waits for no batch. Off, because one connection then loads
     // about a fortieth as fast. Choose it if others' writes must never wait for a bulk load (journal/writes-that-commit-together.md).
     #[arg(long, value_enum, default_value_t = Order::Strict)]
