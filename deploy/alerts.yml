@@ -1,5 +1,5 @@
 # Prometheus rules for one pool, whose gateways, metas and menders are scraped as the job "ppool".
-# docs/operations.md says what to do at each. crates/ppool/tests/pool/alerts.rs tries them on real outages.
+# docs/monitoring.md says what to do at each. crates/ppool/tests/pool/alerts.rs tries them on real outages.
 groups:
   - name: ppool
     rules:

@@ -1,7 +1,7 @@
 # Transactions on a hot key
 
 **The problem.** Every purchase changes one stock key, and held it for a whole transaction. That gave about 1,100 purchases a second, and 41 across zones. With more on offer the rate collapsed, because
-those who had waited for long left the line and fought. [ARCHITECTURE.md](../ARCHITECTURE.md#transactions) says what was built.
+those who had waited for long left the line and fought. [ARCHITECTURE.md](../docs/design/transactions.md) says what was built.
 
 ## Choices
 

@@ -50,7 +50,7 @@ A client whose one timeout is under about 2.5 s still sends again. So does one w
 
 ## Three faults of libraries
 
-All show against Valkey too, so the gateway only provokes them less ([redis.md](../docs/redis.md#faults-of-client-libraries)).
+All show against Valkey too, so the gateway only provokes them less ([redis.md](../docs/clients.md#faults-of-client-libraries)).
 phpredis gives no name, so every unnamed client loses its connection after a refused scan, and sees `CLUSTERDOWN` for a refused read. Both happen only to a command that is alone, since a client may answer either by sending its whole pipeline again.
 With ioredis itself, a restart of the gateway between `WATCH` and `EXEC` gave the seat to the wrong buyer before, and now `EXEC` answers nil.
 A stop keeps any connection whose last `WATCH` has not been ended, whatever its library, for older releases of ioredis give no name. One that never ends its watch delays a stop by 5 s.

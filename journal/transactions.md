@@ -1,7 +1,7 @@
 # Transactions across tags
 
 **The problem.** redis-py's default `pipeline()`, django-redis' `set_many` and any payment that touches two keys were answered `CROSSSLOT`. `MSET` and `DEL` were
-done tag by tag, and could end half applied. [ARCHITECTURE.md](../ARCHITECTURE.md#transactions) says what was built.
+done tag by tag, and could end half applied. [ARCHITECTURE.md](../docs/design/transactions.md) says what was built.
 
 ## Choices
 

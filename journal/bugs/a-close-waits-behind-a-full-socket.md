@@ -16,5 +16,5 @@ So the wait also begins again if 16 KiB or more come after its end (`a_thread_th
 
 **Cost.** A connection with such a backlog waits a quarter of a second after a slow command, and up to twice after a pause.
 
-**What is left.** A gateway [cannot tell](../../docs/redis.md#deadlines) how long a command spends in the network, so a link that cannot bring the rest in a quarter of a second still hides a close.
+**What is left.** A gateway [cannot tell](../../docs/gateway.md#deadlines) how long a command spends in the network, so a link that cannot bring the rest in a quarter of a second still hides a close.
 Likewise, of a client that still waits, only what had reached the gateway is overdue. The rest of its pipeline runs, and is answered.

@@ -46,7 +46,7 @@ pub struct Args {
     /// Serve clients over TLS only, with this certificate chain (PEM). A renewed one needs no restart
     // With the next. Gain: the password and the data cross the network encrypted. Off, because it needs your own
     // certificate. It cost about 15% of the throughput of pipelined GETs, in two short runs before format 5. Turn it on
-    // for clients on other machines. No journal entry; see docs/redis.md.
+    // for clients on other machines. No journal entry; see docs/gateway.md.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
     /// The private key of --tls-cert (PEM)
@@ -79,7 +79,7 @@ pub struct Args {
     pub notify_keyspace_events: Option<Events>,
     /// Serve Prometheus metrics on this port or address
     // Gain, not measured: the alerts and the dashboard of deploy/, and traffic in `status --watch`. Off, as the port
-    // has no password. Turn it on to watch the gateway. No journal entry; see docs/operations.md and SECURITY.md.
+    // has no password. Turn it on to watch the gateway. No journal entry; see docs/monitoring.md and SECURITY.md.
     #[arg(long, value_name = "ADDRESS", value_parser = crate::stats::metrics::parse_address)]
     pub metrics: Option<SocketAddr>,
     /// Clients beyond this many are refused. Connections count once they have given the password

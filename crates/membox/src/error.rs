@@ -75,7 +75,7 @@ fn advice_for(format: u64) -> &'static str {
         4..header::FORMAT => {
             "if `ppool up` made the pool, run that again. Otherwise stop all nodes, move each box's file aside, start \
              the boxes on new files, run `ppool init`, start a meta and a mender, and run `ppool upgrade --pool FILE` \
-             with all the old files; docs/operations.md has the steps"
+             with all the old files; docs/upgrades.md has the steps"
         }
         _ => "run the release that wrote it, or `export` with that and `import` into a new pool",
     }

@@ -25,12 +25,12 @@ pub struct StatusArgs {
     pool: PoolPath,
     /// Print one JSON object (with --watch, one a line)
     // For scripts; off, as the plain form is for people. No gain was measured. No journal entry; see
-    // docs/operations.md.
+    // docs/monitoring.md.
     #[arg(long)]
     json: bool,
     /// Refresh every second and show traffic too. Press q to quit
     // For following a rebuild or the load; off, as the command then does not end by itself. No gain was measured. No
-    // journal entry; see docs/operations.md.
+    // journal entry; see docs/monitoring.md.
     #[arg(long)]
     watch: bool,
     /// Where gateways serve their --metrics [default: those of `ppool up`]
@@ -47,7 +47,7 @@ pub struct CheckArgs {
     pool: PoolPath,
     /// Print one JSON object
     // For scripts; off, as the plain form is for people. No gain was measured. No
-    // journal entry covers the flag; docs/operations.md does.
+    // journal entry covers the flag; docs/monitoring.md does.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -18,7 +18,7 @@ pub struct Args {
     buckets: Vec<Bucket>,
     /// Walk the pool as `check` does, and take every bucket that is lost
     // Gain, not measured: no bucket has to be named. No reason for the default is recorded. Use it when you accept the
-    // loss of all that `check` lists. No journal entry covers the flag; docs/operations.md does.
+    // loss of all that `check` lists. No journal entry covers the flag; docs/recovery.md does.
     #[arg(long, conflicts_with = "buckets")]
     all: bool,
     /// Give up this box, and serve the keys that then have one replica from that one. Those that have none are lost. May be repeated

@@ -24,7 +24,7 @@ pub struct Args {
     pool: PoolPath,
     /// Serve Prometheus metrics here. A bare port means loopback
     // Gain, not measured: the alerts and the dashboard of deploy/. Off, as the port has no password. Turn it on where
-    // Prometheus watches the pool. No journal entry; see docs/operations.md and SECURITY.md.
+    // Prometheus watches the pool. No journal entry; see docs/monitoring.md and SECURITY.md.
     #[arg(long, value_name = "ADDRESS", value_parser = gateway::metrics::parse_address)]
     metrics: Option<SocketAddr>,
     /// Sweep only these boxes, such as the one on this machine [default: any that no other meta sweeps]

@@ -17,7 +17,7 @@ use crate::up;
 use crate::upgrade_mark::Mark;
 
 const PROCEDURE: &str = "name the old region file of each box. Before that, stop all nodes, move those files aside, start the \
-    boxes on new files, run `ppool init`, and start a meta and a mender; docs/operations.md has the steps";
+    boxes on new files, run `ppool init`, and start a meta and a mender; docs/upgrades.md has the steps";
 const IN_USE: &str = "the new pool has keys, so it has been upgraded or is in use, and nothing was changed; to begin again, \
     start its boxes on new files";
 const STOPPED: &str = "the upgrade has stopped, and can be run again; the old regions are as they were";

@@ -1,4 +1,4 @@
-//! Large collections, as a layer above buckets. ARCHITECTURE.md has the whole argument.
+//! Large collections, as a layer above buckets. docs/design/collections.md has the whole argument.
 //!
 //! A command changes only the [root](crate::update::collection), so it commits as a string's write does. Everything here is what
 //! that leaves to be done outside its step.

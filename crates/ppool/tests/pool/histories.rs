@@ -1,4 +1,4 @@
-//! `ppool restore`, as docs/operations.md has it. The gateway, meta and the catalog outlive each restore.
+//! `ppool restore`, as docs/recovery.md has it. The gateway, meta and the catalog outlive each restore.
 
 use std::fs;
 

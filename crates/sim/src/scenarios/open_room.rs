@@ -1,4 +1,4 @@
-//! Calls that are still refused for want of room. The README has each among its known issues.
+//! Calls that are still refused for want of room. docs/known-issues.md has each.
 
 use super::room::{adjust, crowd_on, delete_all, fill};
 use super::*;

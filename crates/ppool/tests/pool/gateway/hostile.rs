@@ -61,7 +61,7 @@ fn hoarders_are_evicted_and_others_served() {
     // Each of the other 48 holds at least 4 MiB.
     eventually("most are evicted", || metric(&metrics, "ppool_gateway_evictions_total") >= Some(40.0));
     modest.expect("PING => +PONG");
-    // As docs/redis.md states it, for one thread and a cache that holds one value.
+    // As docs/gateway.md states it, for one thread and a cache that holds one value.
     assert_peak_below(&pool, &address, (32 + 1) * 5 / 4 + 48 + 8);
 
     let mut evicted = 0;

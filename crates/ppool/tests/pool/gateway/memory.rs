@@ -58,7 +58,7 @@ impl Scene {
         let peak_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
         let peak_mib = peak_kib.parse::<u64>().unwrap() >> 10;
         println!("the peak was {peak_mib} MiB");
-        // As docs/redis.md states it.
+        // As docs/gateway.md states it.
         let bound_mib = (self.limit_mib + CACHE_MIB) * 5 / 4 + 48 + 8 * self.threads;
         assert!(peak_mib < bound_mib, "the gateway took {peak_mib} MiB, and may take {bound_mib}");
     }
