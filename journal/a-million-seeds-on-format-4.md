@@ -68,7 +68,7 @@ copies its bucket to the incoming replica, and without meta that ends the last r
 |---|---|---|---|
 | just before `697bae1` | 288,000 from 40,000,000 on | 9 | All about damage, and settled by [the changes to its audit](audit-of-damage.md). |
 | `375c39a` | 6,000 from 43,000,000 on | 1 | In 43004331 a get had to change the view while meta was dead, and a box had no byte left in any reserve. The promises allow that, and now so does the siege. |
-| `a4bc621` | 590,000 from 50,000,000 on, in 30 runs that begin 100,000 apart | 3 | 51313043 is [open](../TESTING.md#open). For 50413771 and 51411990, see below. |
+| `a4bc621` | 590,000 from 50,000,000 on, in 30 runs that begin 100,000 apart | 3 | 51313043 is [open](untraced-failures.md). For 50413771 and 51411990, see below. |
 
 In those two, the pool was just 80% full and one box's disk hung. Meta could not sweep it, so it ran out of room, and it was not skipped, because its share was above 80%.
 One box thus stopped the puts of two sound ones, against promise 9. The margin is meant for a box that is too small. It no longer applies to one whose last sweep saw room, and where meta has fallen silent.

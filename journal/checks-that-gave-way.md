@@ -16,7 +16,7 @@ While witnesses were built, twenty checks were weakened, most of them just after
 | `6c70ad80`, `b118f87c` | Searches of an unnoticed old disk beside a move, a restart or stale states were dropped. | Each is searched to the end with one write, and passes: 1.9 million, 1.4 million and 45,000 worlds. Two walks with three writes, one with restarts and one with stale states and damage, passed 300,000 worlds each. |
 | `62688c30` | Restores were tested with 30 ms of skew. | The full skew is back, and [its bug](bugs/versions-fall-across-a-restore.md) has a file. |
 | `21e57566`, `0e31de95` | A hold could last longer by any doubt that its server reported. | The doubt may not exceed the distance between the slowest and the fastest simulated clock. In a sale with clocks an hour off that is still wide. Both seeds are pinned. |
-| `10c4c75a`, `a3630bf5` | Two rows of untraced failures were deleted. | They are open again in [TESTING.md](../TESTING.md#open). "A server uses a freed array" did not show in 10,000 seeds, and its cause is unknown. |
+| `10c4c75a`, `a3630bf5` | Two rows of untraced failures were deleted. | They are open again in [TESTING.md](untraced-failures.md). "A server uses a freed array" did not show in 10,000 seeds, and its cause is unknown. |
 
 The stricter audits passed seeds 0 to 9,999 on the store of `750bf086` with the fix for holds, so they had hidden nothing there. None has a planted bug that only its stricter form would find.
 

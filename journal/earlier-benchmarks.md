@@ -169,3 +169,7 @@ Where values grow much, most calls of the change are deletes, and more and more 
 | The time to make room is the same in boxes of 1 GiB and of 16 GiB | No room has to be made. For 500 B to 4 KB at 80% full, the write p99 was 17 ms in boxes of 1 GiB and 18 ms in boxes of 4 GiB, and the slowest write 234 and 323 ms. **16 GiB was not run.** |
 | Steady sizes within 3% of before | No loss shows, but the runs differ by more than 3%. Thousands a second, 3695f96 in turn with †: `onsale` (300,000 keys) 194, 163, 204 against 191, 192, 228. `overwrite` (100,000 keys, 70% full) 40, 32, 38 against 36, 43, 41. |
 | Holds that lapse unread never fill the pool | [SCALE.md](../SCALE.md) has `holds` at its full rate. |
+
+## TLS to a gateway
+
+TLS cost about 15% of the throughput, and 0.5 to 0.9 µs of the gateway's CPU a command, for pipelined GETs of 1 KB (two short runs on a busy machine).

@@ -45,7 +45,7 @@ These runs do not aim at the exception to promise 5 for transactions, nor at hos
 
 These are from `398d588`, by a tester who wrote none of the store. It was a release build, with regions on tmpfs, and three commands at a time on six cores.
 The seeds were chosen beforehand, and each command ran once. **No run lost a write or gave a wrong answer. Three of the seven broke
-promise 9**: 30 increments of hot counters ended unknown while only one box was hurt. That is [open](../TESTING.md#open).
+promise 9**: 30 increments of hot counters ended unknown while only one box was hurt. That is [open](untraced-failures.md).
 
 | `ppool-torture` ... | broken |
 |---|---|
@@ -263,3 +263,29 @@ The last whole run was **on format 5, which had no witnesses**: `c98d89a` with s
 
 **Testers** who had not written the code also attacked `6ab57bc` on real processes, with their own loads and checkers, and then the fixes. They reported 22 bugs, and 16 more in or beside the fixes.
 The journal says who found each. The last of them still found new ones, mostly with old disks, so expect more there.
+
+## The search at `2e3d8329`
+
+| what | at | outcome |
+|---|---|---|
+| 100,000 fresh seeds from 140,000,000 on | `2e3d8329` | **Four failed,** none by a wrong answer. Three have [scripts](three-failed-seeds.md), and one is [open](untraced-failures.md). |
+| The 422 planted bugs, each against its script, or else 600 seeds | `218921e7` | Scripts caught 290 and the search 94. 38 were [missed](planted-bugs-that-were-missed.md), and five more on later code. All but `slow-rivals-take-turns` have scripts that catch them now. |
+
+The model's planted rules, most large models and the fuzzers last ran [on format 5](#the-last-runs-on-format-5).
+
+## The check of the promises at `bf15584e`
+
+This run was of `bf15584e` in the dev profile, with seed 5301. Nine scenarios ran at once: for the first third on a machine with up to eight times more work than cores, and then on eight cores.
+It made 2.6 million calls and 831 faults, and met no wrong answer and no lost write. It kept 55 of 59 promises. These were broken, all by refusals:
+
+| promise | scenario | what happened |
+|---|---|---|
+| P22: two of three suffice | `one-out` | Three transactions across tags were refused while a box was out. |
+| P30: hot keys | `hot-keys` | 141 racing writes were refused, a [known issue](../docs/known-issues.md). |
+| P42: other settings | `etcd` | Seven transactions across tags were refused while menders were out. |
+| P54: late boxes | `late` | Three were refused beside a box that was 30 ms late. |
+
+Those four scenarios then kept their promises with two cores each, the same seed and half as long. So the refusals look like the known ones of transactions on busy processors, but they are not traced.
+
+The check can fail. At `f644425`, `sale`, `wake`, `vm-pause`, `creep`, `backlog`, `hot-keys`, `export` and the five short scenarios named `same-…` each break their promise. `same-disk`, `tls` and `etcd` pass there.
+The last two and `library` failed when they were given faults that the promises do not cover.

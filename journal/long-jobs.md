@@ -1,5 +1,7 @@
 # Long jobs in bulk
 
+*Superseded by [copying and checking in bulk](copying-in-bulk.md).*
+
 ## What today's code has of this
 
 The entry below was written for d7466306, and its figures are from there. Its threads for `export`, `import` and `upgrade`, its giving way and `--resume` were taken. The rest was not:

@@ -1,5 +1,7 @@
 # Two exchanges for a cold get
 
+*Superseded: these hints were removed when [commit notes](commit-notes.md) got words of their own.*
+
 **Problem.** A server with two calls in flight shares no frames, so it pays for each exchange, and a get took three:
 a slot on each follower, then the record on one of them. `onsale-wide` needed 3.8 an operation, and on separate machines
 the pool and the bare verbs alike ran out of packets ([SCALE.md](../SCALE.md)).

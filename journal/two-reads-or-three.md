@@ -1,5 +1,7 @@
 # Two reads or three
 
+*Superseded: a get hears all three replicas, because [a slot can go back](bugs/slot-that-goes-back.md).*
+
 **Problem.** A get needs two replicas. Asking only two waits for the slower of them; asking all three takes the first
 two answers, at the price of a verb and sometimes an exchange.
 

@@ -28,7 +28,7 @@ The project's owner has decided that boxes stay passive: four verbs, and no lock
 
 ## The design
 
-[ARCHITECTURE.md](../docs/design/recovery.md#witnesses) has the rules, and [`witness.rs`](../crates/protocol/src/witness.rs) is their code. In short: an answer that rests on two boxes first raises a counter on each, and has a majority of
+[ARCHITECTURE.md](../docs/design/old-disks.md#witnesses) has the rules, and [`witness.rs`](../crates/protocol/src/witness.rs) is their code. In short: an answer that rests on two boxes first raises a counter on each, and has a majority of
 its witnesses note that. A new connection reads the notes and then the counter. The two majorities meet, so an image that lacks the answer is behind some note.
 
 By count, a call costs nothing more while three replicas keep up. With one out or late it takes three more round trips, which a server's calls share, and a write one more for its commit note. A new lease takes two, where it could wait half a second. None of this has been timed.

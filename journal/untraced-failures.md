@@ -1,0 +1,23 @@
+# Failures that nobody has traced
+
+The bugs that we know of are the [known issues](../docs/known-issues.md), most with a test that is expected to fail.
+These failures have no such test, and none is known to be a wrong answer.
+
+| what happens | seen in | cause |
+|---|---|---|
+| Eight of the fault runs in `cargo test` refused calls, mostly increments, and one missed the limit on a hot get's cost. | once, when all 17 shared a small part of a machine with three times more work than cores | Those runs were not traced, and pass with their share of the cores. Refused increments on such a machine are [a known issue](bugs/hot-keys-fail-with-no-fault.md#on-a-machine-that-is-short-of-cores), with a test. |
+| `a_gateway_that_is_stopped_answers_what_it_has_been_sent` lost its connection. | once, on a machine with four times more work than cores | The gateway's log shows that its ten seconds were up. The test's 300 writes take a third of a second, and on a starved core they go on steadily until that limit. |
+| `django_redis` gets `UNAVAILABLE`. | with four pools on each core, in most runs; never with one or two | It has transactions on 2,000 tags, which then outlast the timeout: [a known issue](../docs/known-issues.md). |
+| Two of the fault runs in `cargo test` refused six calls, after a box thawed and after one came back old. | once, at `9494682`, beside the check of the promises and other load | Both were within the same five seconds, in which the median call of either pool took 100 to 300 ms. Not traced further. |
+| Four tests of `pool` ran out of time: `django_redis`, `the_index_does_not_double_into…`, `folds_of_large_values…` and `nobody_sees_a_later_write…`. | on a machine that was also compiling: all four once, and the first and third again | Not traced. |
+| The random search said "a server uses an array that has been freed". | while witnesses were built; no seed was kept | Not traced, and not seen since. |
+| Four of five fault runs refused calls, also in a round with no fault. | with four times more work than cores | Load has not been told from a fault of the witnesses. |
+| `large_values_are_fetched_a_few_at_a_time` had a bystander's `STRLEN` refused for want of memory. | once, with over twice as much work as cores | Not traced. |
+| Two sound replicas did not serve. | seed 140,049,048 at `2e3d8329` | Not traced. It waited for `trust-disk` beside a hung disk. |
+
+Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `HDEL`.
+
+Other dice still trip some scripts.
+`a_write_whose_home_is_late…` passes with eight settings, but fails on 6 of its first 16 pools. In four a key is refused ten times in a row; in the one that was traced, the gateways' threads kept revoking each other's leases.
+In two, an `MSET` is told that its bucket has no room, after many transactions on its keys were cut short.
+In `an_overloaded_key_keeps_its_rate…`, 2 of 24 pools have a purchase that takes up to 790 ms for a limit of 700, and in one a purchase ends unknown.
