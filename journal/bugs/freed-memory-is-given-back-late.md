@@ -11,3 +11,14 @@
 **Cost.** One read of `/proc` for each 8 MiB.
 
 **Test.** The same one. None starves the thread on purpose.
+
+## It passed the bound again
+
+**Found by** the same test with two homes and four threads, once in nine runs of CI: 172 MiB, against 170. Six runs on busy cores peaked at 154 to 167.
+
+**Cause.** A count in the allocator showed 82 MiB in use while the process had 150, of which 17 were its program. mimalloc gives back only whole runs of blocks. Those of 64 to 512 KiB have 4 MiB for each size and thread, and one block in use keeps its run.
+Our first guess was a request that is not charged, but what was in use matched the flags.
+
+**Fix.** While a gateway is larger than its flags allow, whoever frees a block of 32 KiB or more gives its pages back. Two runs then peaked at 133 and 135 MiB.
+
+**Cost.** One system call for each such block, and its page faults when it is used again. A gateway within its flags pays nothing.

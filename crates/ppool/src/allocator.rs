@@ -7,22 +7,28 @@
 //!
 //! A thread of its own sees to that. On a busy machine that thread may come late, and large blocks add tens of megabytes
 //! meanwhile. So whoever allocates those looks too.
+//!
+//! mimalloc gives back only whole runs of blocks, which have up to 4 MiB for each size and thread, and one block in use keeps its
+//! run. So while a gateway is too large, whoever frees a large block gives its pages back.
 
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use std::{io, thread};
+use std::{io, ptr, thread};
 
 use mimalloc::MiMalloc;
+use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
 static ALLOCATOR: Watchful = Watchful;
 /// 0 unless memory is given back.
 static LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
+/// As of the last look.
+static IS_TOO_LARGE: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// What this thread has allocated in large blocks since it last looked.
@@ -43,7 +49,7 @@ const LOOK_EVERY_BYTES: usize = 8 << 20;
 
 struct Watchful;
 
-// SAFETY: every call is passed on to mimalloc unchanged. `note` runs outside of it, and does not unwind.
+// SAFETY: mimalloc makes and frees every block. `note` and `give_back` run outside of it, and do not unwind.
 unsafe impl GlobalAlloc for Watchful {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -62,15 +68,49 @@ unsafe impl GlobalAlloc for Watchful {
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
         note(new_bytes);
-        // SAFETY: as above.
-        unsafe { MiMalloc.realloc(block, layout, new_bytes) }
+        if !is_given_back(layout) {
+            // SAFETY: as above.
+            return unsafe { MiMalloc.realloc(block, layout, new_bytes) };
+        }
+        // SAFETY: the caller promises that the new size suits the alignment. Both blocks have the bytes that are copied.
+        unsafe {
+            let moved = MiMalloc.alloc(Layout::from_size_align_unchecked(new_bytes, layout.align()));
+            if !moved.is_null() {
+                ptr::copy_nonoverlapping(block, moved, layout.size().min(new_bytes));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if is_given_back(layout) {
+            // SAFETY: the caller owns the block, and has no more use for its bytes.
+            unsafe { give_back(block, layout.size()) };
+        }
         // SAFETY: as above.
         unsafe { MiMalloc.dealloc(block, layout) }
     }
+}
+
+#[inline]
+fn is_given_back(layout: Layout) -> bool {
+    layout.size() >= LARGE_BLOCK_BYTES && IS_TOO_LARGE.load(Relaxed)
+}
+
+/// Gives the kernel the whole pages within a block, which then read as zeros.
+///
+/// # Safety
+///
+/// The caller must own the block's `bytes`.
+#[cold]
+unsafe fn give_back(block: *mut u8, bytes: usize) {
+    let page_bytes = rustix::param::page_size();
+    let skipped_bytes = block.align_offset(page_bytes);
+    let length = bytes.saturating_sub(skipped_bytes) / page_bytes * page_bytes;
+    // SAFETY: the pages lie within the block. If the kernel refuses, they stay as they are.
+    let _ = unsafe { madvise(block.wrapping_add(skipped_bytes).cast(), length, Advice::LinuxDontNeed) };
 }
 
 #[inline]
@@ -91,6 +131,7 @@ fn note(block_bytes: usize) {
 #[cold]
 fn look(limit_bytes: u64) -> Option<u64> {
     let resident_bytes = gateway::resident_bytes()?;
+    IS_TOO_LARGE.store(resident_bytes > limit_bytes, Relaxed);
     if resident_bytes > limit_bytes {
         // SAFETY: any thread may call this at any time. It touches only memory that is free.
         unsafe { libmimalloc_sys::mi_collect(true) };
