@@ -146,6 +146,7 @@ fn a_full_pool_lends_its_reserves_to_no_change_of_expiry() {
     let mut redis = pool.redis();
     assert!(fill(&mut redis, "{cart}", 256).is_ok());
     // Nothing brings back what is used from now on.
+    pool.kill("mender0");
     pool.kill("meta0");
     write_until_full(&mut redis, |index| vec!["SET".into(), key(index), value(index, 0, 300)]);
     let expire = |index| words(format!("EXPIRE {{cart}}{} 86400", index % 256));
