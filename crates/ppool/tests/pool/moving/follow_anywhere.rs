@@ -27,11 +27,7 @@ fn start_cluster(pair: &mut Pair) -> Vec<String> {
             "--dbfilename",
             &format!("{name}.rdb"),
         ];
-        pair.start_server(
-            &name,
-            address,
-            &[&cluster[..], &EVENTS, &["--cluster-node-timeout", "600000"]].concat(),
-        );
+        pair.start_server(&name, address, &[&cluster[..], &EVENTS].concat());
         if let Some(slots) = ["0 5000", "5001 10000", "10001 16383"].get(number) {
             assert!(call(number, &format!("CLUSTER ADDSLOTSRANGE {slots}")).is_ok());
         }
@@ -49,6 +45,8 @@ fn start_cluster(pair: &mut Pair) -> Vec<String> {
     eventually("the cluster has formed", || {
         (0..4).all(is_formed) && info(&nodes[0].0, "replication").contains("state=online")
     });
+    // No node may fail over by itself. Until now this would have held things up: Valkey dials a node again after a twentieth of it.
+    (0..4).for_each(|node| assert!(call(node, "CONFIG SET cluster-node-timeout 600000").is_ok()));
     pair.address = nodes[1].0.clone();
     nodes.into_iter().map(|(address, _)| address).collect()
 }
