@@ -10,6 +10,7 @@ import (
 type harvest struct {
 	key                  string
 	from                 int64
+	isLimiter, isUnsure  bool          // in place of deletes, whoever gets 1 gives it 30 ms; and that, or an increment, has failed
 	given                map[int64]int // how often an increment has answered each number
 	deleted              int
 	addsInDoubt, inDoubt int // increments; and deletes
@@ -23,12 +24,14 @@ var harvests struct {
 func (c *Client) reap() {
 	harvests.Lock()
 	if n := len(harvests.all); n == 0 || now() > harvests.all[n-1].from+3e8 {
-		harvests.all = append(harvests.all, &harvest{key: fmt.Sprintf("{harvest%d}%d", n/20, n), from: now(), given: map[int64]int{}})
+		harvests.all = append(harvests.all, &harvest{key: fmt.Sprintf("{harvest%d}%d", n/4, n), from: now(), isLimiter: n%3 == 0, given: map[int64]int{}})
 	}
 	h := harvests.all[len(harvests.all)-1]
 	harvests.Unlock()
 	words := []any{c.one("INCR INCR INCR INCR DEL PEXPIRE"), h.key}
-	if words[0] == "PEXPIRE" {
+	if h.isLimiter {
+		words[0] = "INCR"
+	} else if words[0] == "PEXPIRE" {
 		words = append(words, 3600000+c.rng.Intn(1000))
 	}
 	for _, reply := range c.exchange(words) {
@@ -39,13 +42,36 @@ func (c *Client) reap() {
 			h.given[number(reply)]++
 		case words[0] == "INCR" && inDoubt(err):
 			h.addsInDoubt++
+			h.isUnsure = true
 		case words[0] == "DEL" && err == "":
 			h.deleted += int(number(reply))
 		case words[0] == "DEL" && inDoubt(err):
 			h.inDoubt++
 		}
 		harvests.Unlock()
+		if h.isLimiter && err == "" && number(reply) == 1 {
+			replies := c.exchange([]any{"PEXPIRE", h.key, 30})
+			isSet := replies != nil && account(replies[0]) == "" && expect(51, number(replies[0]) == 1, "a counter without a deadline is gone", "%s", h.key)
+			harvests.Lock()
+			h.inDoubt++
+			h.isUnsure = h.isUnsure || !isSet
+			harvests.Unlock()
+		}
 	}
+}
+
+// The tag of the present counter gets so many keys that it overflows.
+func (c *Client) crowdTag() {
+	harvests.Lock()
+	words, tag := []any{"MSET"}, (len(harvests.all)-1)/4
+	harvests.Unlock()
+	for i := 0; i < 100; i++ {
+		words = append(words, fmt.Sprintf("{harvest%d}crowd%d", tag, c.rng.Intn(600)), 1)
+	}
+	for _, reply := range c.exchange(words) {
+		account(reply)
+	}
+	sleep(c.rng.Intn(500))
 }
 
 // Whether some lives explain the answers, and the number `last` that is left.
@@ -79,6 +105,7 @@ func (h *harvest) addsUp(last int64) bool {
 func auditHarvests() {
 	for _, h := range harvests.all {
 		last := number(askUntilAnswered("GET", h.key))
+		expect(51, !h.isLimiter || h.isUnsure || last == 0, "a racing increment has taken a deadline away", "%+v ends as %d", *h, last)
 		expect(51, h.addsUp(last), "racing increments and deletes do not add up", "%+v ends as %d", *h, last)
 	}
 }
@@ -123,6 +150,8 @@ func (c *Client) scramble() {
 	case c.id < digits+4:
 		c.meddle()
 	case c.id < digits+6:
+		c.crowdTag()
+	case c.id < digits+7:
 		c.grow()
 	default:
 		c.reap()

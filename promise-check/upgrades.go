@@ -9,24 +9,46 @@ import (
 var presentPath string
 
 func upgrade(d dice) {
-	for _, name := range strings.Fields("kill-gateways kill-boxes split") {
-		injected(name)
-		faults[name](d)
-	}
+	name := d.oneOf(strings.Fields("kill-gateways kill-boxes split"))
+	injected(name)
+	faults[name](d)
 	settle(false)
-	nodes := d.shuffled("box")
-	injected("one box behind")
-	back := isolateBy(d.Intn(4), nodes[0])
+	nodes, back, mayRefuse := d.shuffled("box"), func() {}, false
+	way := d.Intn(6)
+	injected([]string{"one box behind", "one box empty", "one box old", "one box damaged", "one box old, and one behind", "one box leaving"}[way])
+	switch n := nodes[0]; way {
+	case 0:
+		back = isolateBy(d.Intn(4), n)
+	case 1:
+		n.wipe()
+		n.start()
+	case 2, 4:
+		if mayRefuse = way == 4; mayRefuse {
+			back = isolateBy(d.Intn(4), nodes[1])
+		}
+		n.takeImage()
+		d.pause(20, 2000)
+		if n.restoreImage(); d.coin() {
+			n.start()
+		}
+	case 3:
+		defer n.damaged.Store(false)
+		back = func() { flip(d, n) }
+	case 5:
+		go ppool(3000, "drain-box", n.Addr)
+	}
 	d.pause(5, 10<<d.Intn(9))
 	injected("power loss")
 	killAll(role(""))
 	back()
 	killAll(role(""))
+	until(5, func() bool { return way != 5 || now() > nodes[0].outages[len(nodes[0].outages)-1].from+3e9 })
 
 	var files []string
 	for _, n := range append(nodes, role("witness")...) {
-		must(os.Rename(n.File, n.File+".former"))
-		files = append(files, n.File+".former")
+		if os.Rename(n.File, n.File+".former") == nil {
+			files = append(files, n.File+".former")
+		}
 	}
 	binaryPath = presentPath
 	for _, n := range role("") {
@@ -45,8 +67,13 @@ func upgrade(d dice) {
 	injected("upgrade")
 	missing := d.Intn(len(files)) // it may refuse without that file, but not be wrong
 	some := append(append([]string{}, files[:missing]...), files[missing+1:]...)
-	if !expect(62, run(50+d.Intn(600), files) || run(60000, some) || run(60000, files), "the upgrade fails", "see the scenario's report") {
-		panic("there is no upgraded pool")
+	sound := files
+	if way == 1 || way == 3 { // the command asks to leave out a file that it cannot read
+		sound = files[1:]
+	}
+	if !(run(50+d.Intn(600), some) || run(60000, some) || run(60000, files) || run(60000, sound)) {
+		expect(62, mayRefuse, "the upgrade fails", "see the scenario's report")
+		panic("the upgrade refuses, so there is no pool to go on with")
 	}
 	startAll(role(""))
 	sleep(3000)

@@ -28,10 +28,19 @@ func isolateAll(d dice, nodes []*Node) (back func()) {
 func loseRack(d dice) {
 	order := d.Perm(sc.racks)
 	first, second := rack(order[0]), rack(order[1])
+	takeImages()
 	back := isolateAll(d, first)
 	expect(63, until(30, func() bool { out, _ := ppool(10000, "status"); return strings.Contains(out, "RACKS") }), "a rack is not rebuilt in the other two within 30 s", "")
+	way, ended := d.Intn(5), make(chan bool)
+	go func(d dice) { // at most one copy of a key is lost
+		name := d.oneOf(strings.Fields("kill-mender stop-mender kill-gateways wipe old old")[:map[bool]int{true: 3, false: 6}[way == 2]])
+		d.pause(0, 6000)
+		injected(name)
+		faults[name](d)
+		close(ended)
+	}(d.fork())
 	d.pause(0, 1+1<<d.Intn(13))
-	switch way := d.Intn(5); way {
+	switch way {
 	case 0:
 		injected("the racks change places")
 		later := isolateAll(d, second)
@@ -74,6 +83,7 @@ func loseRack(d dice) {
 		d.pause(3000, 7000)
 		startAll(second)
 	}
+	<-ended
 	var out string
 	if settle(false); !expect(63, until(45, func() bool { out, _ = ppool(10000, "status"); return !strings.Contains(out, "RACKS") }), "copies do not move back within 45 s", "%s", out) {
 		stuck.Store(true)
