@@ -10,7 +10,7 @@ few boxes. They had tried whole gateways as homes. Most Redis clients are not cl
 
 The figures below are `onsale-wide` on 24 boxes, with 300,000 to 500,000 keys, in runs of 1.5 to 3 s. The machine is a 32-core EPYC guest whose system calls are about twice as
 slow as those of the machines in older entries, and whose host at times took 1 to 4% of its time. That decides any p99, so we compared peaks and medians.
-Single runs differ by a tenth. [BENCHMARKS.md](../BENCHMARKS.md) has the careful figures.
+Single runs differ by a tenth. [The earlier benchmarks](earlier-benchmarks.md) have the careful figures.
 
 ## Few boxes for each home
 
@@ -100,7 +100,7 @@ Not built: overlapping a write's look with the reads before it, which would save
 ## What crosses threads
 
 A call is sent as a closure with an absolute deadline, and its outcome comes back the same way. Memory accounts stay with the connection's thread. An update takes what it needs
-from its home's workspace, and if that has none at hand, runs on the connection's thread as before. If the home does not answer by the deadline, a write is [called off and refused](bug-a-late-home-leaves-writes-unknown.md), or is `UNKNOWN` if it has been sent.
+from its home's workspace, and if that has none at hand, runs on the connection's thread as before. If the home does not answer by the deadline, a write is [called off and refused](bugs/a-late-home-leaves-writes-unknown.md), or is `UNKNOWN` if it has been sent.
 The simulator runs each thread as a process of its own, so it can pause or cut off a home alone.
 
 We did not use the runtime's channels. Waking a task on another thread took a global lock and a system call, even if that thread was polling.
