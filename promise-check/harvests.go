@@ -133,7 +133,7 @@ func (c *Client) meddle() {
 		}
 		c.rng.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
 		ways = append(ways, batch, [][]any{{"PERSIST", dial.key}}, [][]any{{"MULTI"}, add, {"INCR", other}, {"EXEC"}},
-			[][]any{{"MULTI"}, {"COPY", dial.key, other + "copy", "REPLACE"}, {"COPY", other + "copy", dial.key, "REPLACE"}, {"EXEC"}})
+			[][]any{{"MULTI"}, {"COPY", dial.key, dial.key + "copy", "REPLACE"}, {"COPY", dial.key + "copy", dial.key, "REPLACE"}, {"EXEC"}})
 	}
 	for _, reply := range c.exchange(ways[c.rng.Intn(len(ways))]...) {
 		if shown(reply) != "EXECABORT" {
