@@ -31,6 +31,7 @@ pub struct Recipe {
     pub region_bytes: u64,
     pub scratch_bytes: u64,
     /// With 0, each thread of a gateway has the least that it can.
+    #[cfg(test)]
     pub gateway_memory_bytes: usize,
     /// The boxes have more scratch space, for copies of their commit notes.
     pub copies_notes: bool,
@@ -232,6 +233,7 @@ impl Recipe {
             has_witness_boxes: true,
             more_witness_boxes: 0,
             scratch_bytes: 64 << 10,
+            #[cfg(test)]
             gateway_memory_bytes: 0,
             copies_notes: true,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
