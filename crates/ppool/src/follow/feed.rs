@@ -17,6 +17,7 @@ use bytes::Bytes;
 use super::acknowledge::Acknowledger;
 use super::cluster::RESHARDED;
 use super::mark::ENDED;
+use super::names::Databases;
 use super::source::{Bookmark, Connection, Position, Source, is_lasting};
 use super::units::{Gathered, Gatherer, Unit};
 use super::wire::{Reply, nonsense, number};
@@ -32,8 +33,8 @@ pub enum Event {
     /// The link is back with nothing lost, and the history has this name.
     Resumed(String),
     Unit(Unit),
-    /// All keys are deleted, as part of the next unit.
-    Flush,
+    /// Their keys are deleted, as part of the next unit.
+    Flush(Databases),
     /// Nothing more will come.
     Failure(anyhow::Error),
 }
@@ -164,14 +165,14 @@ impl Link {
             if replaces_all {
                 ensure!(self.takes_snapshots, ENDED);
                 self.received = None;
-                bail!(io::Error::other("it has swapped database 0 for another"));
+                bail!(io::Error::other("it has swapped two databases"));
             }
             let (bytes, database) = (std::mem::take(&mut wire.read_bytes), gatherer.database);
             let received = self.received.as_mut().expect("it has attached");
             (received.position.offset, received.database) = (received.position.offset + bytes, database);
             self.gauges.waiting_bytes.fetch_add(bytes, Relaxed);
-            if flushes {
-                self.send(Event::Flush);
+            if flushes != Databases::NONE {
+                self.send(Event::Flush(flushes));
             }
             self.send(Event::Unit(Unit { writes, bytes, database, came_at: Instant::now() }));
             while self.gauges.waiting_bytes.load(Relaxed) > WAITING_BYTES_MAX {

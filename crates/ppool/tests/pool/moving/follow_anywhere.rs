@@ -144,12 +144,14 @@ fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() 
         pair.address = free_address();
         pair.start_server("managed", &pair.address.clone(), &[&EVENTS[..], &NO_PSYNC].concat());
         pair.theirs().pipeline(specimens(300));
+        pair.tell("SELECT 3, SET told 3, HSET cart seat 7");
         let mut follower = pair.follow(&[]);
         pair.theirs().pipeline(traffic(1, 500));
-        pair.tell("SET told 1");
-        eventually("an event has brought it", || {
-            pair.pool.redis().call(&["EXISTS", "told"]) == Reply::Integer(1)
-        });
+        pair.tell("SET told 1, SELECT 12, SET told 12");
+        for database in ["0", "12"] {
+            let mut ours = in_database(&pair.pool.node("gateway0").addr, database);
+            eventually("an event has brought it", || ours.call(&["EXISTS", "told"]) == Reply::Integer(1));
+        }
 
         follower.signal(Signal::STOP);
         pair.tell("CLIENT KILL TYPE pubsub, DEL told, SET untold 1");
@@ -160,15 +162,16 @@ fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() 
             [Reply::Nil, Reply::text("1")]
         );
         // It has no event.
-        pair.tell("XACK x2 g 1-0");
+        pair.tell("XACK x2 g 1-0, SWAPDB 3 4");
         follower.stop();
-        pair.assert_equal();
+        pair.assert_equal_in(&["0", "3", "4", "12"]);
     }
 }
 
 #[test]
 fn the_comparison_finds_all_that_had_no_event_and_writers_that_go_on() {
-    let Some(pair) = any_pair() else { return };
+    let Some(mut pair) = any_pair() else { return };
+    pair.start_with_more_databases();
     pair.tell("MSET same 1 changed 1 gone 1 timed 1");
     let mut follower = pair.follow(&["--without-psync"]);
     let is_over = std::sync::atomic::AtomicBool::new(false);
@@ -190,6 +193,6 @@ fn the_comparison_finds_all_that_had_no_event_and_writers_that_go_on() {
     pair.tell("SET changed 2, DEL gone, SADD new a b, EXPIRE timed 9000");
     follower.stop();
     pair.assert_equal();
-    pair.tell("SELECT 1, SET elsewhere 1");
-    refuses(&mut pair.follow_command(&["--without-psync", "--replace"]), "outside database 0");
+    pair.tell("SELECT 16, SET elsewhere 1");
+    refuses(&mut pair.follow_command(&["--without-psync", "--replace"]), "keys in database 16");
 }

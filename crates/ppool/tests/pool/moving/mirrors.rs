@@ -64,12 +64,6 @@ impl Mirror {
     }
 }
 
-fn in_database(address: &str, number: &str) -> Redis {
-    let mut redis = Redis::connect(address);
-    assert!(redis.call(&["SELECT", number]).is_ok());
-    redis
-}
-
 fn mark_on(address: &str) -> Value {
     let Reply::Text(text) = in_database(address, "15").call(&["GET", "ppool-mirror"]) else {
         return Value::Null;
