@@ -81,6 +81,8 @@ impl Gatherer {
             (b"EXEC", _) => self.is_in_transaction = false,
             (b"SELECT", [database]) => self.database = number(database)?,
             (b"PING" | b"REPLCONF" | b"PUBLISH" | b"SPUBLISH" | b"SCRIPT" | b"FUNCTION", _) => {}
+            // A step of a resharding, which the watch of the slots deals with.
+            (b"CLUSTER", _) => {}
             // It changes only the count that Redis keeps in the value to save time.
             (b"PFCOUNT", _) => {}
             (b"FLUSHALL", _) => self.gathered.flush(Databases::ALL),

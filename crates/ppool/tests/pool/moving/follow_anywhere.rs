@@ -106,6 +106,26 @@ fn a_resharding_ends_the_move_with_an_error() {
     }
 }
 
+/// Valkey waits for the replicas of a shard that has any, at each step.
+#[test]
+fn a_resharding_does_not_wait_for_the_follower() {
+    let Some(mut pair) = any_pair() else { return };
+    let nodes = start_cluster(&mut pair);
+    let id = String::from_utf8(text(Redis::connect(&nodes[1]).call(&["CLUSTER", "MYID"]))).unwrap();
+    let mut follower = pair.follow(&[]);
+    follower.signal(Signal::STOP);
+    eventually("the slot is open", || {
+        Redis::connect(&nodes[0]).call(&["CLUSTER", "SETSLOT", "7", "MIGRATING", &id]).is_ok()
+            || !info(&nodes[0], "replication").contains("port=0,")
+    });
+    assert!(
+        info(&nodes[0], "replication").contains("port=0,"),
+        "it has waited until the follower was dropped"
+    );
+    follower.signal(Signal::CONT);
+    follower.ends_with(2, "resharding");
+}
+
 #[test]
 fn a_source_and_a_target_are_reached_over_tls_and_only_with_the_right_certificates() {
     let Some(mut pair) = any_pair() else { return };
