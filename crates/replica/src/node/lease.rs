@@ -296,14 +296,15 @@ impl Lease {
 
     /// A box is suspect from when it keeps a frame waiting too long, until it answers one promptly. While most boxes have just
     /// been half as late, it is this node or its network that is slow: `others` is what their last replies have taken.
-    pub(crate) fn judge(&self, now: Time, others: Duration) {
+    /// Two of its [partners](crate::node::partners) usually take a `crowded` round trip.
+    pub(crate) fn judge(&self, now: Time, others: Duration, crowded: Duration) {
         let timing = &self.context.timing;
         let (_, round_trip) = self.link.last_reply();
         let silence_of =
             |link: &Link| link.waiting_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
         let silence = self.silence_at(now);
         self.note_silence(now, silence);
-        let limit = self.context.patience();
+        let limit = self.context.patience().max((crowded * 4).min(timing.step_limit / 2));
         let lateness = silence.max(round_trip);
         if self.lateness().is_some() {
             self.lateness.set(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));

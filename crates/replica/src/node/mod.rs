@@ -4,6 +4,7 @@ pub(crate) mod heap;
 pub(crate) mod lease;
 pub mod notch;
 pub(crate) mod outlook;
+pub(crate) mod partners;
 pub(crate) mod rack;
 pub(crate) mod secured_cache;
 pub(crate) mod slowness;
@@ -20,6 +21,7 @@ use layout::{BoxId, Bucket, Epoch, Geometry, Map, PartitionId};
 use protocol::{BoxSet, Floor, Generation, Group, Growth, Replica};
 
 use self::lease::Lease;
+use self::partners::Partners;
 use self::secured_cache::Secured;
 use self::standing::WitnessLinks;
 use crate::board::Tenant;
@@ -35,6 +37,7 @@ pub struct Era {
     pub map: Rc<Map>,
     /// For each partition. Every step needs this, so it is worked out once. It leaves out a move that the node has vetoed.
     groups: Rc<[Group]>,
+    pub(crate) partners: Rc<Partners>,
     pub(crate) leases: Vec<Option<(Rc<Lease>, Epoch)>>,
     /// How many leases the node has claimed. While it had none, the whole pool may have been put back to an earlier
     /// copy, which gives ranks again. So what is remembered by rank is good only while this stays the same.
@@ -49,6 +52,7 @@ impl Era {
         let groups = map.partitions.iter().map(|partition| Group::new(&partition.membership, 0)).collect();
         Era {
             number: 0,
+            partners: Rc::new(Partners::of(&map)),
             map: Rc::new(map),
             groups,
             leases,

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::board;
 use crate::context::{Context, Timing};
 use crate::node::lease::Lease;
+use crate::node::partners::Ranking;
 use crate::node::{Node, Reach};
 use crate::upkeep::keeper;
 
@@ -166,7 +167,8 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
     let usual = usual.max(gap.saturating_sub(context.timing.tick) / 2);
     let asked_at = |(heard_at, round_trip): (Time, _)| heard_at.saturating_sub(round_trip);
     let answered = middle(node.era().leases().map(|it| asked_at(it.link.last_reply()))).unwrap_or_default();
-    let mut waiting = false;
+    let ranking = Ranking::of(node.era().leases().map(|lease| (lease.box_id, lease.slow_round_trip())));
+    let (partners, mut waiting) = (node.era().partners.clone(), false);
     for (lease, epoch) in node.era().leases.iter().flatten() {
         let watched = Epoch(lease.link.watched().max(lease.reader().watched()));
         if watched > *epoch && !lease.following.replace(true) {
@@ -174,14 +176,18 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         }
         // Also on a thread so busy that each tick is late. All its patience is counted in round trips.
         lease.note_round_trip();
+        // Unless it passes the median, that has been allowed for.
+        let crowded =
+            Some(partners.round_trip(lease.box_id, &ranking)).filter(|&it| it > context.round_trip.get());
+        let crowded = crowded.unwrap_or_default();
         if was_listening {
-            lease.judge(now, others);
+            lease.judge(now, others, crowded);
         } else {
             lease.excuse(gap, now);
         }
         // No caller waits for a mender, and it is the one that brings a slow box along.
         if node.may_veto.get() {
-            lease.judge_speed(now, usual, answered);
+            lease.judge_speed(now, usual.max(crowded), answered);
         }
         crate::upkeep::notice_watch::look_if_due(node, lease, now);
         tend(lease, now, poll_every);
