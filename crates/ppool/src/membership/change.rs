@@ -166,7 +166,7 @@ fn change(common: &Common, plan: impl FnOnce(&Status) -> Result<Change>) -> Resu
         }
         let mut change = plan(&before)?;
         for old in &change.old {
-            check_old(&host, &before, &listed, old, change.is_lost).await?;
+            check_old(&host, &before, &listed, old, &change).await?;
             // If it has left at an earlier run of this command, the new one has its role.
             let mut both = [old].into_iter().chain(change.new.first().map(|new| &new.address));
             change.is_witness = match both.find(|it| members(&before).contains(&it.as_str())) {
@@ -234,18 +234,19 @@ async fn check_old(
     status: &Status,
     listed: &PoolFile,
     old: &str,
-    lost: bool,
+    change: &Change,
 ) -> Result<()> {
     if members(status).contains(&old) {
         let is_down = find(status, old).is_none_or(|entry| entry.state == BoxState::Unreachable);
-        ensure!(!lost || is_down, "{old} is running; leave out --lost");
+        ensure!(!change.is_lost || is_down, "{old} is running; leave out --lost");
         return Ok(());
     }
     refuse_other_name(host, status, old).await?;
     let is_listed = |name: &str| listed.boxes.iter().chain(&listed.witnesses).any(|it| it.address == name);
     ensure!(is_listed(old), "{old} is not in this pool; `ppool status` lists its boxes");
     let mut unlisted = members(status);
-    unlisted.retain(|member| !is_listed(member));
+    // An earlier run may have ended before it had listed the boxes that it brought in.
+    unlisted.retain(|member| !is_listed(member) && change.new.iter().all(|new| new.address != *member));
     ensure!(
         unlisted.is_empty(),
         "the map does not name {old}, but has {}, which the pool file lacks; if that is the same box, use the \

@@ -56,8 +56,13 @@ fn a_dead_box_of_three_is_replaced() {
     pool.kill("box0");
     let new = free_address();
     pool.spawn_box("new", &new);
-    pool.run(&["replace-box", &pool.node("box0").addr, &new]);
+    let (old, file) = (pool.node("box0").addr, fs::read(pool.path("pool.toml")).unwrap());
+    pool.run(&["replace-box", &old, &new]);
     assert_even(&pool, 3);
+    // As if the command had been interrupted right after its request.
+    fs::write(pool.path("pool.toml"), file).unwrap();
+    pool.run(&["replace-box", &old, &new]);
+    assert!(is_listed(&pool, &new) && !is_listed(&pool, &old));
     pool.kill("box1");
     pool.redis().verify(0..1000, 0, 500);
 }
