@@ -64,11 +64,36 @@ func (c *Client) writeSource() {
 	case 1:
 		commands = [][]any{{"EVAL", "redis.call('DECRBY', KEYS[1], ARGV[1]) redis.call('INCRBY', KEYS[2], ARGV[1])", 2, "debit", "credit", c.rng.Intn(100)}}
 	}
+	if sc.databases {
+		commands = c.acrossDatabases(commands)
+	}
 	c.conns[source].send(commands...)
 	for range commands {
 		c.conns[source].receive()
 	}
 	account(nil)
+}
+
+const databaseWrites = "MOVE s# 7; MOVE l# 15; MOVE h# 0; MOVE z# 0; COPY s# s# DB 15 REPLACE; COPY t# t# DB 0 REPLACE; SORT l# BY s* STORE l#; SELECT 7; SELECT 0; SELECT 15"
+
+func (c *Client) acrossDatabases(commands [][]any) [][]any {
+	other := c.fillIn(databaseWrites)
+	if c.rng.Intn(8000) == 0 {
+		other = c.fillIn("FLUSHDB; FLUSHDB; FLUSHDB; SWAPDB 0 7")
+	}
+	at := c.rng.Intn(len(commands))
+	return append(append(append([][]any{}, commands[:at]...), other), commands[at:]...)
+}
+
+func auditDatabases() {
+	if !stopFollowing(50) {
+		return
+	}
+	want := contents(sourceAddr(), 7, 15)
+	if note("%s ends with %d keys", sc.source, len(want)); len(want) < 200 {
+		trouble("the source has too few keys")
+	}
+	expectCopy(50, "`follow`", contents(pool.gateways[0].Addr, 7, 15), want)
 }
 
 // A write that WAIT has counted is in the pool.
@@ -129,7 +154,7 @@ func init() {
 }
 
 func startFollowing(dice) {
-	startServer(sourceAddr(), "source.rdb")
+	startServer(sourceAddr(), "source.rdb", "--notify-keyspace-events", map[bool]string{true: "KA"}[sc.followFlags != ""])
 	ask(sourceAddr(), "XGROUP", "CREATE", "x", "crew", 0, "MKSTREAM")
 	ask(sourceAddr(), "EVAL", "for i = 1, 20000 do redis.call('RPUSH', 'long', i) redis.call('ZADD', 'ranks', i, i) redis.call('SET', '{tag}' .. i % 400, i) end", 0)
 	go keepFollowing()
