@@ -66,7 +66,7 @@ async fn find_out<E>(
             &committed.history.marks,
         ),
     };
-    let (committed, is_proved) = loop {
+    let (committed, mut is_proved) = loop {
         if swap.won() == Some(false) {
             return Ok(Fate::Dropped);
         }
@@ -96,6 +96,16 @@ async fn find_out<E>(
     if fate(&committed, is_proved) == Fate::Unknown {
         // A box that was only slow will yet say whether the swap won.
         context.host.timeout(context.timing.step_limit, swap.answered()).await;
+    }
+    // Whoever has built on the state may have sent its voucher in a frame that is late, while others went on.
+    let mut wait = context.suspect_after();
+    while !has_twin
+        && fate(&committed, is_proved) != fate(&committed, true)
+        && wait <= context.timing.step_limit / 2
+    {
+        context.host.sleep(wait).await;
+        is_proved = is_in_line(retry, pause, own, &committed).await?;
+        wait *= 2;
     }
     Ok(fate(&committed, is_proved))
 }

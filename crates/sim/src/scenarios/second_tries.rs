@@ -72,14 +72,48 @@ fn a_writer_in_doubt_asks_again_for_a_voucher_that_came_too_late() {
     }
 }
 
+/// The same, but the vouchers reach the boxes only after the writer has asked, as if the rival's frames were late.
+#[test]
+fn a_writer_in_doubt_waits_for_a_voucher_that_is_still_on_its_way() {
+    play_on(patient, async |pool, writer| {
+        lone_key(pool, &writer).await;
+        let (_, rival) = another_server(pool).await?;
+        let paused = pause_next_swapper(pool);
+        let meanwhile = async {
+            paused.await?;
+            done(pool.workload.call(&rival, INCREMENT).await)?;
+            pool.world.sleep(ms(100)).await;
+            let mut held_back = Vec::new();
+            for model in &pool.network.boxes {
+                let Scratch { roll, late_roll, .. } = Scratch::of(model.greeting());
+                for (start, length) in [roll, late_roll].map(|it| (it.start, it.bytes() as usize)) {
+                    held_back.push((model, start, model.peek(start, length, <[u8]>::to_vec)));
+                    model.store(start, &vec![0; length]);
+                }
+            }
+            let asker = writer.process.clone();
+            upon(pool, move |_, access, _| reads_voucher(access) && Rc::ptr_eq(access.sender, &asker))
+                .await?;
+            pool.world.sleep(ms(100)).await;
+            held_back.iter().for_each(|(model, start, vouchers)| model.store(*start, vouchers));
+            Ok(())
+        };
+        let (outcome, staged) = futures::join!(put(pool, &writer, 0), meanwhile);
+        done(outcome).and(staged)
+    });
+}
+
+fn reads_voucher(access: &Access) -> bool {
+    let (roll, (address, length)) = (Scratch::of(access.target.greeting()).roll, access.whole.span());
+    let is_voucher = (roll.start..roll.start + roll.bytes()).contains(&address) && length == 8;
+    is_voucher && matches!(access.verb, Verb::Read { .. })
+}
+
 /// Returns before the answers come.
 async fn delay_next_voucher(pool: &Rc<Pool>, asker: &Caller) -> Result<(), String> {
     let asker = asker.process.clone();
     let has_asked = upon(pool, move |pool, access, _| {
-        let (roll, (address, length)) = (Scratch::of(access.target.greeting()).roll, access.whole.span());
-        let is_voucher = (roll.start..roll.start + roll.bytes()).contains(&address) && length == 8;
-        let asks =
-            is_voucher && matches!(access.verb, Verb::Read { .. }) && Rc::ptr_eq(access.sender, &asker);
+        let asks = reads_voucher(access) && Rc::ptr_eq(access.sender, &asker);
         let until = pool.world.now() + ms(STEP_LIMIT_MS + 50);
         asks.then(|| pool.network.cut(None, Some(asker.clone()), until)).is_some()
     });
