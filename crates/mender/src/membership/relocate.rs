@@ -444,7 +444,11 @@ async fn dismiss_drained(leader: &Leader<'_>) -> Result<(), Setback> {
         let may_answer =
             leader.council.session(witness).is_some() || presence(leader, &map, witness) != Presence::Gone;
         map.members().any(|(box_id, member)| {
-            let can_change = leader.council.serving(box_id).is_some_and(|it| it.has_passed(&map, box_id));
+            // In a new series a box is about to pass, perhaps by this very witness.
+            let can_change = leader
+                .council
+                .serving(box_id)
+                .is_some_and(|it| it.has_passed(&map, box_id) || member.witnesses.is_new());
             let is_needed = may_answer && map.is_serving(box_id, BootId(member.boot));
             (can_change || is_needed) && member.witnesses.all().contains(witness)
         })
