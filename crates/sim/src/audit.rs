@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Bucket, Map, PartitionId, Plan, Segment, Version};
+use layout::{Bucket, Departures, Lift, Map, PartitionId, Plan, Segment, Version};
 
 pub use self::activations::ActivationAudit;
 use self::activations::Answers;
@@ -273,6 +273,18 @@ impl Auditor {
         homes
     }
 
+    /// The lift of a key that has left its tag's bucket, as the flag on some box has it.
+    pub fn recorded_lift(&self, key: &[u8]) -> Option<Lift> {
+        let (geometry, lift) = (&self.plan.geometry, Cell::new(None));
+        let (bucket, flag) = (*self.homes(key).last()?, geometry.overflow_flag(key));
+        let has_lift = |value: &[u8]| {
+            lift.set(Departures::decode(value).and_then(|it| it.lift_of(geometry.fingerprint(key))));
+            lift.get().is_some()
+        };
+        self.boxes.iter().find_map(|model| self.anatomy(model).version_of_value(bucket, &flag, has_lift))?;
+        lift.get()
+    }
+
     /// Whatever a caller is told would survive a power loss on all boxes at this moment, on two of them.
     pub fn require_durable(&self, key: &[u8], version: u64) {
         self.is_key_durable(key, version).unwrap_or_else(|breach| self.world.fail(breach));
@@ -360,8 +372,18 @@ impl Auditor {
         }
         anatomy.has_no_false_summary(bucket, slot, new)?;
         anatomy.moves_forward(bucket, old, new)?;
-        // The ledger judges the mender, which may hand a committed state to any replica.
-        if by_server && anatomy.overrides_promise(bucket, old, new) {
+        // The ledger judges the mender, which may hand a committed state to any replica. So may a server with a child's
+        // that two others have, before that replica sheds the keys in the parent.
+        let is_third_copy = || {
+            let rank = anatomy.rank_shown(bucket, slot, new);
+            let has_reached_it = |model: &&Rc<ModelBox>| {
+                let other = self.anatomy(model);
+                other.slots_of(bucket).any(|slot| other.rank_shown(bucket, slot, model.word(slot)) >= rank)
+            };
+            self.newest_map().is_some_and(|map| map.parent(bucket).is_some())
+                && self.boxes.iter().filter(has_reached_it).count() >= 2
+        };
+        if by_server && anatomy.overrides_promise(bucket, old, new) && !is_third_copy() {
             return Err("breaks a promise".into());
         }
         Ok(())

@@ -145,8 +145,14 @@ impl Workload {
     }
 
     /// What is stored for a version that `server` has shown, and under which name.
-    fn stored(&self, server: &Server, key: Bytes, version: u64) -> (Bytes, u64) {
-        match server.last_lift_of(&key).filter(|lift| self.auditor.seq_of(&key, version) >= lift.0) {
+    fn stored(&self, server: &Server, key: Bytes, version: u64, may_be_posted: bool) -> (Bytes, u64) {
+        // Whoever has served a post may know that its key has left, though the poster does not.
+        let recorded = || (may_be_posted && self.has_large_tags).then(|| self.auditor.recorded_lift(&key))?;
+        match server
+            .last_lift_of(&key)
+            .or_else(recorded)
+            .filter(|lift| self.auditor.seq_of(&key, version) >= lift.0)
+        {
             Some(lift) => {
                 self.outlying_answers.update(|count| count + 1);
                 (self.auditor.plan.geometry.outlying_name(&key), version - lift.raise(Version(0)).0)
@@ -379,7 +385,8 @@ impl Workload {
     fn note_versions(&self, server: &Server, request: &Request, outcome: &Outcome) {
         let saw = |key: Key, version: Option<u64>| {
             if let Some(version) = version {
-                let (name, stored) = self.stored(server, self.name(key), version);
+                let (name, stored) =
+                    self.stored(server, self.name(key), version, matches!(request, Request::PutIf { .. }));
                 self.auditor.require_durable(&name, stored);
                 self.auditor.require_secured(&name, stored);
                 self.auditor.note_answer(&name, stored);
