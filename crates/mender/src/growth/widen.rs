@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use fabric::{Broken, Flush, Host};
 use futures::future::{LocalBoxFuture, Shared, join_all, try_join_all};
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::stream::LocalBoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use layout::{Array, BoxId, Bucket, Entry, Extent, Map, Segment, Tier, level_in, level_word};
 use meta::sweep::{self, Run};
 use replica::{Fault, Lease, Step, board};
@@ -190,13 +191,13 @@ async fn clear_all<'a>(
     leader: &'a Leader<'_>,
     lease: &'a Rc<Lease>,
     segments: &'a BTreeSet<u32>,
-) -> Result<impl Stream<Item = Result<(), Setback>>, Setback> {
+) -> Result<LocalBoxStream<'a, Result<(), Setback>>, Setback> {
     let Lease { link, plan, .. } = &**lease;
     let (_, runs) = sweep::runs(link, plan).await?;
     // The box's table of arrays may be damaged.
     let runs = runs.filter(|run| run.first.partition.0 < plan.geometry.partitions);
     let clearings = stream::iter(runs).map(move |run| clear(leader, lease, run, segments));
-    Ok(clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX))
+    Ok(clearings.buffer_unordered(RUNS_IN_FLIGHT_MAX).boxed_local())
 }
 
 /// Sees to it that no head of a run reaches into `segments`.
