@@ -139,3 +139,24 @@ The phases follow each other, and each waits for a thread that also has a quarte
 
 **Wrong guesses.** That reading ahead would remove the first phase: it fell only to 3.8 ms, and one turn in ten then met a changed key and ran again. It was left out.
 That the script was the next limit: it takes about 35 µs of a purchase's 170, of which the collector has 7 and the watch 5. It was left as it is.
+
+## The slowest snapshots beside transfers
+
+**Problem.** `a_snapshot_is_not_starved_by_transfers` compares the slowest 1% of snapshots and of transfers, and on one seed of forty the ratio was 1.39, for a limit of 1.25.
+
+**What the trace shows.** On that seed the slowest snapshot took 725 ms, and the slowest transfer 715. Two servers' transactions waited for each other until one was aborted, and the turns behind them were late with both kinds of call in them.
+A pool's slowest 1% are four snapshots but twelve transfers, so one late turn can move the one figure and not the other. Over 120 seeds the two differ by 1.4% on average.
+
+Three servers have eight callers each. The times are means over the seeds, in ms.
+
+| | seeds | calls | transfers' median | p99 of snapshots | p99 of transfers | seeds above 1.25 |
+|---|---|---|---|---|---|---|
+| **as it is** | 120 | 1,625 | 354 | 580 | 572 | 1 |
+| the older aborts the younger after a third of the time | 120 | 1,644 | 353 | 550 | 539 | 2 |
+| the same, and whoever has been held up writes its intents one by one, in order | 120 | 1,434 | 404 | 624 | 605 | 3 |
+| a turn that has waited is folded anew, with those who have come meanwhile | 120 | 2,794 | 220 | 400 | 388 | 3 |
+
+None makes the ratio steadier. The last is worth having for its 70% more calls: a fold's members are fixed when it begins to wait, so a server's callers otherwise need two or three turns among servers in place of one.
+It is not in the product, for it has been run only on this script. Folding anew only after a wait for older rivals gave about the same on 45 seeds.
+
+**Not taken.** A snapshot could go on looking for gaps while it stands in line. But a look and its fold would then both run its change, and the run that counts might not be the last.
