@@ -6,11 +6,7 @@
 //! Two things show that a value is that old. Its home had cached it before it last wrote to this thread. Or the same get
 //! has found it in an earlier pass. So cached keys take one pass, and others two, of which the second finds them cached.
 
-use std::future::poll_fn;
-use std::task::Poll;
-
 use client::internal::Watermark;
-use futures::FutureExt;
 use smallvec::{SmallVec, smallvec};
 
 use crate::resp::reply::Reply;
@@ -32,15 +28,7 @@ pub async fn run(store: &Store, gets: Gets<'_>, keys: &[&[u8]], replies: &mut Ve
         let mut asked: SmallVec<[_; 4]> = rest[..count].iter().map(|key| gets.ask(key)).collect();
         let mut is_in_order = true;
         for (place, receipt) in (start..).zip(&mut asked) {
-            // The thread's other connections wait for the memory of one that is evicted.
-            let outcome = poll_fn(|task| {
-                if store.account.is_evicted() {
-                    Poll::Ready(None)
-                } else {
-                    receipt.poll_unpin(task).map(Some)
-                }
-            });
-            let Some(outcome) = outcome.await else { return };
+            let Some(outcome) = store.unless_evicted(receipt).await else { return };
             // No get waits for the last.
             let before = found_before.get_mut(place);
             if !is_in_order {

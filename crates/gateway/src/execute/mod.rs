@@ -6,6 +6,7 @@ pub(crate) mod functions;
 pub(crate) mod get_batch;
 pub(crate) mod helper_job;
 pub(crate) mod key_search;
+pub(crate) mod many_gets;
 pub(crate) mod pipeline;
 pub(crate) mod read_batch;
 pub(crate) mod script_batch;
@@ -59,6 +60,11 @@ pub async fn alone(store: &Store, request: &Request) -> Answer {
         }
         // Only an update sends keyspace events.
         _ if store.worker.shared.mesh.events().are_on() => {}
+        ("mget", [_, keys @ ..]) => {
+            if let Some(reply) = Box::pin(many_gets::run(store, keys)).await? {
+                return Ok(reply);
+            }
+        }
         ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
         (name @ "set", words @ [_, key, value, ..])
         | (name @ ("setex" | "psetex"), words @ [_, key, _, value]) => {

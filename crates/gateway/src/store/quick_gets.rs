@@ -2,12 +2,15 @@
 //! connection then makes an ordinary call.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use client::internal::{Found, Seen};
 use client::{Error, Server};
 use fabric::Time;
+use futures::FutureExt;
 
 use super::{Access, Store};
 use crate::resp::reply::Reply;
@@ -80,11 +83,25 @@ impl Store {
         }
     }
 
+    /// Waits for a get. The thread's other connections wait for the memory of one that is evicted, so that does not.
+    pub fn unless_evicted<F: Future + Unpin>(&self, mut get: F) -> impl Future<Output = Option<F::Output>> {
+        poll_fn(
+            move |task| {
+                if self.account.is_evicted() { Poll::Ready(None) } else { get.poll_unpin(task).map(Some) }
+            },
+        )
+    }
+
+    /// The turn's gets have come to nothing. It goes on with ordinary calls, in the time that is left.
+    pub fn give_up_gets(&self) {
+        self.declines.note();
+        self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
+    }
+
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
-            self.declines.note();
-            self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
+            self.give_up_gets();
             return Ok(None);
         };
         self.declines.last_pause.set(0);
