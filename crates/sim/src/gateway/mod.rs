@@ -20,6 +20,7 @@ mod patience;
 mod replies;
 mod script_batches;
 mod slow_scripts;
+mod snapshots;
 mod socket;
 mod times;
 mod write_batches;

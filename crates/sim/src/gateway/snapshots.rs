@@ -1,0 +1,98 @@
+//! An `MGET` across tags shows its keys as they were at one instant, though it is made of gets.
+
+use futures::future::join_all;
+
+use super::calm::{ONE_WAY, play};
+use super::order::Sighting;
+use super::{Client, Clocks, PIPELINE_DEPTH_MAX, READERS, Scene, run_seeds};
+use crate::recipe::ms;
+
+/// The number in each key, which is 0 if it is absent. `Ok(None)` if the command was refused.
+async fn read_all(client: &mut Client, keys: &[String]) -> std::io::Result<Option<Vec<usize>>> {
+    let header = client.pipeline(&[format!("MGET {}", keys.join(" "))]).await;
+    if header.first().ok_or(std::io::ErrorKind::UnexpectedEof)?.starts_with('-') {
+        return Ok(None);
+    }
+    let mut numbers = Vec::new();
+    for _ in keys {
+        let value = client.reply().await?;
+        numbers.push(if value == "$-1" { 0 } else { value.parse().expect("only numbers are written") });
+    }
+    Ok(Some(numbers))
+}
+
+/// Until the storm ends. Each snapshot comes with the last write that had been acknowledged before it.
+async fn keep_reading(scene: &Scene) -> Vec<(usize, Vec<usize>)> {
+    let (world, mut client, mut snapshots) = (&scene.pool.world, scene.connect(), Vec::new());
+    while scene.goes_on() {
+        let acknowledged = scene.log.borrow().last_acknowledged();
+        match read_all(&mut client, &scene.keys).await {
+            Ok(Some(numbers)) => snapshots.push((acknowledged, numbers)),
+            Ok(None) => scene.pool.count("commands failed", 1),
+            Err(_) => client = scene.connect(),
+        }
+        world.sleep(world.dice.any_scale(ms(4))).await;
+    }
+    scene.pool.count("commands done", snapshots.len() as u64);
+    snapshots
+}
+
+#[test]
+fn no_key_of_a_snapshot_lacks_a_write_that_came_before_one_which_another_shows() {
+    run_seeds(Clocks::Skewed, async |scene: Scene| {
+        let readers = join_all((0..READERS).map(|_| keep_reading(&scene)));
+        let clients = futures::future::join(readers, scene.keep_sending(true, PIPELINE_DEPTH_MAX));
+        let (snapshots, ()) = scene.under_faults(clients).await?;
+        let mut log = scene.log.borrow_mut();
+        for (acknowledged, numbers) in snapshots.into_iter().flatten() {
+            let sightings = numbers.into_iter().enumerate().map(|(key, number)| Sighting { key, number });
+            // So each is also judged as if it had come after all the others.
+            log.add_pipeline(acknowledged, sightings.clone().chain(sightings).collect());
+        }
+        log.judge()
+    });
+}
+
+#[test]
+fn a_snapshot_shows_all_of_a_transaction_or_none() {
+    run_seeds(Clocks::Skewed, async |scene: Scene| {
+        let write = async {
+            let (world, mut client, mut number) = (&scene.pool.world, scene.connect(), 0);
+            while scene.goes_on() {
+                number += 1;
+                let command = if world.dice.one_in(4) {
+                    format!("DEL {}", scene.keys.join(" "))
+                } else {
+                    format!("MSET {} {number}", scene.keys.join(&format!(" {number} ")))
+                };
+                if client.pipeline(&[command]).await.is_empty() {
+                    client = scene.connect();
+                }
+                world.sleep(world.dice.any_scale(ms(20))).await;
+            }
+        };
+        let readers = join_all((0..READERS).map(|_| keep_reading(&scene)));
+        let (snapshots, ()) = scene.under_faults(futures::future::join(readers, write)).await?;
+        let is_torn = |(_, numbers): &(_, Vec<usize>)| numbers.iter().any(|&it| it != numbers[0]);
+        snapshots.into_iter().flatten().find(is_torn).map_or(Ok(()), |torn| Err(format!("torn: {torn:?}")))
+    });
+}
+
+#[test]
+fn a_snapshot_of_cached_keys_takes_one_round_trip() {
+    play(async |scene: Scene| {
+        let (world, mut client) = (&scene.pool.world, scene.connect_with(0, 10_000));
+        let keys = ["ann", "bob", "cyd"].map(String::from);
+        client.pipeline(&["MSET ann 1 bob 2 cyd 3".into()]).await;
+        // Now and then upkeep is in the way.
+        let mut fewest = u32::MAX;
+        for _ in 0..8 {
+            world.sleep(ms(50)).await;
+            let began = world.now();
+            let read = read_all(&mut client, &keys).await.map_err(|error| error.to_string())?;
+            (read == Some(vec![1, 2, 3])).then_some(()).ok_or(format!("it reads {read:?}"))?;
+            fewest = fewest.min((world.now() - began).div_duration_f64(2 * ONE_WAY).round() as u32);
+        }
+        (fewest == 1).then_some(()).ok_or(format!("it takes {fewest} round trips"))
+    });
+}
