@@ -4,8 +4,10 @@ use futures::future::join_all;
 
 use super::calm::{ONE_WAY, play};
 use super::order::Sighting;
-use super::{Client, Clocks, PIPELINE_DEPTH_MAX, READERS, Scene, run_seeds};
+use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, run_seeds};
 use crate::recipe::ms;
+
+const READERS: usize = 8;
 
 /// The number in each key, which is 0 if it is absent. `Ok(None)` if the command was refused.
 async fn read_all(client: &mut Client, keys: &[String]) -> std::io::Result<Option<Vec<usize>>> {
