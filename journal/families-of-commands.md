@@ -31,6 +31,21 @@ No link-time optimisation, and one run each. The same run swung twofold within a
 
 Batches of writes for fifty pipelines gave 39 against 36 without, so they stay limited to threads with few pipelines.
 
+## `MGET` as gets
+
+An `MGET` across tags was a transaction that reads each key twice. Now it is [gets that are sent together](../crates/gateway/src/execute/many_gets.rs), which are a snapshot if each finds a value that was committed before they left.
+That is the rule by which [a pipeline's gets](gets-through-a-gateway.md) keep their order. After three tries among keys that change, the transaction runs as before.
+
+`valkey-benchmark -c 50 -r 100000` had 16 cores of a 32-core guest, and `ppool up` or one Valkey the other 16. Values had 64 bytes, and nobody wrote meanwhile. The three ran in turn, three times.
+
+| thousands a second | before | after | Valkey |
+|---|---|---|---|
+| three keys | 28, 31, 25 | 42, 52, 65 | 67, 64, 80 |
+| the same, `-P 16` | 28, 28, 28 | 93, 107, 156 | 571, 588, 633 |
+| ten keys | 16, 13, 11 | 37, 43, 53 | 68, 72, 59 |
+
+Without pipelines Valkey's figures are probably the tool's limit. A pipeline's `MGET`s still run one at a time. What the tries cost an `MGET` whose keys keep changing was not timed.
+
 ## What is left
 
 **Writes to one collection** keep one thread 60 to 70% busy, for all clients wait for the same swap. The profile is flat. To move the tail for an insert takes 15% of `LPUSH` and 19% of `ZADD`, sending 14% and 7%,

@@ -35,10 +35,15 @@ A window fills frames too, but a call's next verbs then wait for it.
 
 ## The price
 
-A box that falls silent holds up the others once, for 400 µs. So no link waits for a disk. From 12 boxes on there are no rounds, for [they made the p99 worse](homes.md) on 24.
+A box that falls silent holds up the others once, for 400 µs. So no link waits for a disk.
 
 Under a light load a box that is always late has nothing in flight when a round begins, and would hold up every round that it is in. So a round waits only for a box whose last answer took under 400 µs.
 Boxes that are all further away than that get their frames at once.
+
+## Large pools
+
+One round for all of 24 boxes [made the p99 worse](homes.md), so from 12 boxes on there were none. Now [each group of boxes that hold the same keys](../crates/replica/src/node/pace.rs) has its own.
+Through a gateway, that [takes 5 to 17% off a write's median](what-bounds-a-gateway.md#what-was-tried), with 7 to 23% fewer frames. Sixteen servers of the library on 24 boxes did 375 thousand calls a second with it, and 367 without, in one run each.
 
 ## Threads that are not pinned
 
