@@ -92,6 +92,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Batching when boxes multiply](scale-window.md)
 - [Calls beside a dead or late box](late-boxes.md)
 - [Gets through a gateway](gets-through-a-gateway.md)
+- [What bounds a gateway](what-bounds-a-gateway.md)
 - [Which commands are furthest from Valkey](families-of-commands.md)
 - [Reading values in the server's own rack](reading-by-rack.md)
 - [A pool on a disk](disk.md)

@@ -22,14 +22,14 @@ The homes and the boxes have nine. So they are full already, frames begin to be 
 | a write at its client | 934 | 1,417 |
 
 A write waits for about four and a half trips, each with its wait for the link. A fifth of the writes are a `GET` and then a `SET IFEQ`, and at 200 one call in seven finds its connection busy.
-So the writes' p99 is 2.3 to 3 times their median, and that would have to be under 750 µs. It is 650 to 950 at the lightest load, as the boxes have six cores or four.
+So the writes' p99 is 2.3 to 3 times their median, and that would have to be under 750 µs. At 100 it is about 700 if the boxes have six cores, and 800 to 1,400 with four.
 The rest of the margin goes to the host: a write needs six threads on six cores, and Valkey's two.
 
 ## Why 32 in flight are no faster
 
 The two loads meet different limits, and each limit has half of the threads.
 
-- **With two in flight, the threads that serve connections are full.** A call costs them 14 to 20 µs, about what it costs the load. The closed loop did 191 to 208 with four of them, 297 to 397 with six, and 397 with seven.
+- **With two in flight, the threads that serve connections are full.** A call costs them 14 to 20 µs, about what it costs the load. The closed loop did 191 to 208 with four of them, 297 to 397 with six, and 397 to 463 with seven.
 - **With 32, they idle and a home is full.** A call costs it 8 to 9 µs, which is the library's own cost. One get in seven then meets a write, and looks again.
 
 No function has 5% of either profile.
@@ -53,7 +53,7 @@ The others ran one to three times, and not in pairs.
 |---|---|
 | Five cores for the boxes, in place of four | A write's median at 150 was 934 to 1,188 µs, against 1,229 to 1,434. The benchmarks now use five. Two gateways could not use an eleventh core anyway. |
 | Six, and one gateway of nine threads | 815 to 999 µs. But its connections' threads are full sooner. |
-| Four homes of eleven threads in place of five, so that no group has two homes | A median that is 5 to 14% lower, the same p99, and 9 to 24% less with 32 in flight. The default stays. |
+| Four homes of eleven threads in place of five, so that no group has two homes | A median that is mostly 5 to 11% lower, about the same p99, and up to 24% less with 32 in flight. The default stays. |
 | Eight homes, each with one group | Worse, for it takes the cores from the boxes or the connections: 934 to 1,376 µs at 100. |
 | Two frames in flight on a link; one round for all boxes; a round that waits 2 ms | No gain that could be told from noise. |
 | Boxes that sleep | Worse: a p99 of 3.2 ms at 100, and 18 at 200. |
@@ -69,4 +69,4 @@ We also expected the scrub, hot keys or the gate to make the tail. Uniform keys 
 Only fewer trips for a write, or fewer frames for a get, would move the goodput far, and both change the agreement. [Copies that are made at once](calls-without-a-step.md#what-is-left) would save one trip of four and a half.
 Boxes with cores of their own, as a real pool has them, would shorten every trip. That was not measured.
 
-One connection's 100,000 `SET`s run in batches, whose phases do not overlap: the connection's thread takes about 3 µs a command, and then the homes 28, which they share.
+One connection's 100,000 `SET`s run in batches, whose phases do not overlap. On a Xeon guest the connection's thread takes about 3 µs a command, and then the homes 28, which they share.
