@@ -99,6 +99,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Which mechanisms pay for themselves](mechanisms-that-pay.md)
 - [Where the time goes, with 400 servers and 24 boxes](where-the-time-goes.md)
 - [Measuring 400 servers on one machine](measuring.md)
+- [Four hundred servers, with posts](four-hundred-servers.md)
 
 ## Boxes and their links
 
@@ -120,6 +121,7 @@ Each entry records one decision: the problem, the options with their figures, th
 
 ## Testing
 
+- [The last long runs](last-runs.md)
 - [Failures that nobody has traced](untraced-failures.md)
 - [A model that does not follow its steps](model.md)
 - [Dice for each link, node and fault](dice.md)

@@ -1,0 +1,34 @@
+# The last long runs
+
+[TESTING.md](../TESTING.md) says how each is run. [Earlier runs](earlier-test-runs.md) have their own entry.
+
+## The check of the promises
+
+At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 faults, two at a time on four busy cores. They met no wrong answer and no lost write, and kept 55 of 59 promises.
+
+| promise | scenario | what happened |
+|---|---|---|
+| P21 | `two-out` | Seven gets were refused for two boxes of another key of their transaction, a [known issue](../docs/known-issues.md). |
+| P29 | `flicker` | One slow script of 5,790 calls ended unknown at its deadline. That fits a known issue, and was not traced further. |
+| P31 | `bare` | Three boxes without a witness stayed closed after one came back empty, a known issue. |
+| P41 | `redis` | The checker wanted an error's words and its place in a script from one server. The pool gives Valkey's words in Redis's form. |
+
+## The fuzzers
+
+The gateway, `layout`, `rdb` and the files of `backup` were those of `d2719d99`. Each target ran on one core of a busy machine, with the address sanitizer. **None crashed.** Runs this short find only shallow bugs.
+
+| target | seconds | runs |
+|---|---|---|
+| `backups` | 151 | 648,583 |
+| `collections` | 241 | 371,929 |
+| `commands` | 241 | 203,181 |
+| `decoders` | 241 | 38,116 |
+| `frames` | 241 | 74,775 |
+| `handshake` | 241 | 20,797 |
+| `links` | 241 | 1,030,921 |
+| `posts` | 151 | 235,875 |
+| `replication` | 241 | 2,830,259 |
+| `requests` | 241 | 1,097,658 |
+| `scripts` | 241 | 281,341 |
+| `snapshots` | 241 | 382,930 |
+| `users` | 201 | 483,463 |
