@@ -80,6 +80,23 @@ fn a_full_pool_with_boxes_of_16_mib_takes_the_largest_delete() {
     play_on_seeds(1, boxes_of(SMALL_BOX_BYTES), take_the_largest_deletes);
 }
 
+/// As django-redis's `set_many`, `get_many` and `delete_pattern` do. A round trip takes up to 0.1 ms.
+#[test]
+fn two_thousand_expiring_keys_are_set_read_and_deleted_together_within_the_default_timeout() {
+    play_on_seeds(1, boxes_of(SMALL_BOX_BYTES), async |pool, caller| {
+        pool.network.set_weather(Weather { delay: Duration::from_micros(50), ..Weather::CALM });
+        let keys = || (0..2000).map(|seat| format!("price:{seat}"));
+        let expiry = client::Expiry::After(ms(500_000));
+        let set =
+            move |update: &mut client::Update| keys().for_each(|it| update.put_expiring(it, "7", expiry));
+        assert_eq!(caller.server.update(Vec::from_iter(keys()), set).await, Ok(()));
+        let count = move |update: &mut client::Update| keys().filter_map(|key| update.get(key)).count();
+        assert_eq!(caller.server.update(Vec::from_iter(keys()), count).await, Ok(2000));
+        assert_eq!(delete_together(&caller, keys().collect()).await, Ok(2000));
+        Ok(())
+    });
+}
+
 /// docs/known-issues.md. About one pool in six takes all three deletes, and tidies up after them.
 #[test]
 fn a_full_pool_with_the_smallest_boxes_takes_the_largest_delete_or_refuses_it_whole() {

@@ -98,6 +98,7 @@ fn node_redis() {
 }
 
 /// Its transactions on 2,000 tags take a fifth of the default timeout on idle cores, and all of it on busy ones.
+/// The simulator's `aliases` holds them to that timeout.
 #[test]
 fn django_redis() {
     let probe = ["python3", "-c", "import django_redis"];
