@@ -92,13 +92,16 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Batching when boxes multiply](scale-window.md)
 - [Calls beside a dead or late box](late-boxes.md)
 - [Gets through a gateway](gets-through-a-gateway.md)
+- [What bounds a gateway](what-bounds-a-gateway.md)
 - [Which commands are furthest from Valkey](families-of-commands.md)
 - [Reading values in the server's own rack](reading-by-rack.md)
 - [A pool on a disk](disk.md)
 - [What an idle pool costs](idle.md)
 - [Which mechanisms pay for themselves](mechanisms-that-pay.md)
 - [Where the time goes, with 400 servers and 24 boxes](where-the-time-goes.md)
+- [Four hundred servers, with posts](four-hundred-servers.md)
 - [Measuring 400 servers on one machine](measuring.md)
+- [Four hundred servers, with posts](four-hundred-servers.md)
 
 ## Boxes and their links
 
@@ -120,6 +123,7 @@ Each entry records one decision: the problem, the options with their figures, th
 
 ## Testing
 
+- [The last long runs](last-runs.md)
 - [Failures that nobody has traced](untraced-failures.md)
 - [A model that does not follow its steps](model.md)
 - [Dice for each link, node and fault](dice.md)
@@ -136,6 +140,7 @@ Each entry records one decision: the problem, the options with their figures, th
 ## Runs of earlier code
 
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Earlier runs at scale](earlier-scale.md)
 - [What the fixes since a151d91d cost: earlier runs](what-the-fixes-of-format-6-cost.md)
 - [Two billion keys](two-billion-keys.md)
 - [What earlier test runs showed](earlier-test-runs.md)
