@@ -156,7 +156,9 @@ Three servers have eight callers each. The times are means over the seeds, in ms
 | the same, and whoever has been held up writes its intents one by one, in order | 120 | 1,434 | 404 | 624 | 605 | 3 |
 | a turn that has waited is folded anew, with those who have come meanwhile | 120 | 2,794 | 220 | 400 | 388 | 3 |
 
-None makes the ratio steadier. The last is worth having for its 70% more calls: a fold's members are fixed when it begins to wait, so a server's callers otherwise need two or three turns among servers in place of one.
+None makes the ratio steadier. At `7846d57e`, before posts and batches, the four highest of 120 seeds were 1.22 to 1.25, and none failed.
+
+The last row is worth having for its 70% more calls: a fold's members are fixed when it begins to wait, so a server's callers otherwise need two or three turns among servers in place of one.
 It is not in the product, for it has been run only on this script. Folding anew only after a wait for older rivals gave about the same on 45 seeds.
 
 **Not taken.** A snapshot could go on looking for gaps while it stands in line. But a look and its fold would then both run its change, and the run that counts might not be the last.
