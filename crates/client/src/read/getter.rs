@@ -218,6 +218,7 @@ impl<T> Row<T> {
         let (mut flat, quick) = (self.flat()?, self.quick());
         flat.hear(&self.slots).await?;
         let has_met_write = known.is_none();
+        let _span = fabric::trace::span(if has_met_write { "gmet" } else { "gmiss" });
         let (latest, at_hand) = match known {
             Some(known) => known,
             None => {

@@ -33,6 +33,7 @@ pub async fn once(
     trail: Option<Trail>,
     mut change: Change,
 ) -> Result<Option<Box<Blocked>>, Error> {
+    let mut span = fabric::trace::span("wstep");
     let arrived = shared.host().now();
     if !matches!(terms.needs, Needs::Nothing | Needs::Intents { .. }) {
         shared.await_clocks(terms.deadline).await?;
@@ -53,8 +54,8 @@ pub async fn once(
         let quick =
             QuickWrite { shared, bucket, keys: &named, terms: &terms, change: &mut change, swap_by, began };
         match quick.run(start).await {
-            Ok(outcome) => return unless_blocked(outcome, &named, || untie(change)),
-            Err(rest) => left = Some(rest),
+            Ok(outcome) => { span.0 = "wquick"; return unless_blocked(outcome, &named, || untie(change)) }
+            Err(rest) => { span.0 = "wleft"; left = Some(rest) }
         }
     }
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);

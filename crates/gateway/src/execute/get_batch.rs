@@ -22,6 +22,7 @@ const REACH: usize = 4;
 
 /// Adds the replies to some of the first gets of `keys`. There is none if the first needs another way.
 pub async fn run(store: &Store, gets: Gets<'_>, keys: &[&[u8]], replies: &mut Vec<Reply>) {
+    let _span = fabric::trace::span("gets");
     let hot_keys = &store.worker.hot_keys;
     let mut found_before: SmallVec<[Option<Watermark>; 4]> = smallvec![None; keys.len() - 1];
     let (mut bytes_left, mut reach) = (store.turn_reply_bytes_max(), keys.len());

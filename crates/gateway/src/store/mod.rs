@@ -361,6 +361,7 @@ impl Store {
         waited_since: Option<Time>,
         work: impl AsyncFnOnce(&Server, &Worker) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Reply> {
+        let _span = fabric::trace::span(if access == Access::Write { "write" } else { "slowread" });
         let call = self.begin_call(access, waited_since).await?;
         let Some(home) = self.worker.other_home_of(key, access == Access::Write) else {
             return work(&self.for_caller(access, call.server), &self.worker)

@@ -83,6 +83,7 @@ impl Store {
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
+            fabric::trace::count("decl");
             self.declines.note();
             self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
             return Ok(None);

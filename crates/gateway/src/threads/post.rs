@@ -273,7 +273,9 @@ impl<C: Clone + 'static> Post<C> {
     pub async fn deliver(self: Rc<Self>, context: C, server_of: fn(&C) -> Option<Server>) {
         let inbox = &self.inboxes[self.thread];
         let mut letters = Vec::new();
+        let mut _span = None;
         loop {
+            if self.thread == 0 && fabric::tcp::is_polling() { _span = Some(fabric::trace::span("hloop")); } else if self.thread + 1 == self.inboxes.len() && fabric::tcp::is_polling() { _span = Some(fabric::trace::span("floop")); } else { std::mem::forget(_span.take()); }
             inbox.take(&mut letters);
             if !letters.is_empty() {
                 fabric::tcp::expect_more();

@@ -223,6 +223,7 @@ impl Plan {
         );
         in_slots.into_iter().collect::<Result<(), _>>().and(in_notes)?;
         step.context().stats().view_changes += 1;
+        fabric::trace::count("view");
         Ok(())
     }
 }

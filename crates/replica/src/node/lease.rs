@@ -287,6 +287,7 @@ impl Lease {
         self.slowness.set(slowness);
         if slowness.delay() > before.delay() {
             context.stats().found_slow += u64::from(slowness.delay() == Delay::Slow);
+            fabric::trace::count(if slowness.delay() == Delay::Slow { "slow" } else { "overdue" });
             self.nudge_by(now);
         }
     }

@@ -95,11 +95,11 @@ impl Era {
 /// A few links send in `rounds` (journal/frames-in-rounds.md), but none waits for a disk, or for the slowest of many boxes.
 /// The more boxes the verbs are spread over, the emptier the frames are, and so the fewer may be unanswered.
 pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
-    link.send_in(rounds.filter(|_| boxes < 12 && !link.greeting().on_disk));
+    link.send_in(rounds.filter(|_| boxes < fabric::knob!("ROUNDS", 12) as usize && !link.greeting().on_disk));
     link.set_window(match boxes {
         ..6 => usize::MAX,
         6..12 => 2,
-        _ => 1,
+        _ => fabric::knob!("WINDOW", 1) as usize,
     });
 }
 
