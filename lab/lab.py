@@ -3,7 +3,7 @@
 import sys, json, subprocess, os, glob, tempfile, time, shutil
 big = len(os.sched_getaffinity(0)) > 8
 D = dict(bin="target/profiling/ppool" if not big else "target/release/ppool", keys="200000" if big else "40000", servers="400" if big else "80",
-  boxes="24" if big else "6", cores="16,10,5" if big else "1,2,1", rates="100,200,300,c2,c32" if big else "20,40,c2,c32", s="1.5", route="cluster" if big else "near", trace="", roles="", mix="get = 85, put = 11, insert = 0, delete = 0, cas = 3, incr = 1")
+  boxes="24" if big else "6", cores="16,10,5" if big else "1,2,1", rates="100,200,300,c2,c32" if big else "20,40,c2,c32", s="1.5", route="cluster" if big else "near", trace="", stop="" if big else "meta,mender", size="" if big else "600M", roles="", mix="get = 85, put = 11, insert = 0, delete = 0, cas = 3, incr = 1")
 for spec in sys.argv[1:]:
     o = D | dict(w.split("=",1) for w in spec.split())
     d = tempfile.mkdtemp()
@@ -16,12 +16,24 @@ for spec in sys.argv[1:]:
     l,g,b = o["cores"].split(",")
     cmd = [o.get("load", o["bin"]),"bench",d+"/w.toml","--json","--ppool",o["bin"],"--boxes",o["boxes"],"--cores",f"load={l},gateways={g},boxes={b}"]
     cmd += {"cluster":["--cluster"],"near":["--gateways","1"],"mixed":["--gateways","1","--mixed-pipelines"],"one":["--cluster","--gateways","1"]}[o["route"]]
+    shm = tempfile.mkdtemp(dir="/dev/shm", prefix="front-"); cmd += ["--dir", shm]
+    if o["size"]: cmd += ["--box-size", o["size"]]
     if "homes" in o: cmd += ["--gateway-flag=--home-threads="+o["homes"]]
     if "u" in o: cmd += ["--uniform"]
     env = os.environ | {k:v for k,v in o.items() if k.isupper()}
     if o["trace"]: env["TRACE"] = d
     env["PPOOL_LOG"] = "error"
     p = subprocess.Popen(cmd, stdout=subprocess.PIPE, env=env)
+    if o["stop"]:
+        import threading
+        def stop():
+            while not glob.glob(shm+"/*/nodes.json"): time.sleep(.1)
+            time.sleep(1.5)
+            for f in glob.glob(shm+"/*/nodes.json"):
+                n = json.load(open(f)); n = n["nodes"] if isinstance(n, dict) else n
+                for it in n:
+                    if it["role"] in o["stop"].split(","): os.kill(it["pid"], 19)
+        threading.Thread(target=stop).start()
     if "perf" in o:
         time.sleep(float(o["perf"]))
         subprocess.run(["perf","record","-q","-a" if big else "-C4-7","-e","cpu-clock","-F","2000","-o","/tmp/front.perf","sleep","1.5"], stdout=subprocess.DEVNULL)
@@ -46,4 +58,4 @@ for spec in sys.argv[1:]:
             want = ph["ops_per_s"]*.15/share
             best = min(rows[2:], key=lambda w: abs(w.get("write",[0])[0]-want))
             print(" T", r, " ".join(f'{k}:{v[0]/1e3:.1f}k,{v[1]}/{v[2]}/{v[3]}' if v[3] else f'{k}:{v[0]/1e3:.1f}k' for k,v in best.items()))
-    sys.stdout.flush(); shutil.rmtree(d)
+    sys.stdout.flush(); shutil.rmtree(d); shutil.rmtree(shm)
