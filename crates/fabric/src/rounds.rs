@@ -46,7 +46,7 @@ impl Turn {
     /// the link's answer only if it `is_prompt`.
     pub fn take(&mut self, now: Time, is_prompt: bool, waker: &Waker) -> Result<(), Time> {
         let round = &mut *self.rounds.0.borrow_mut();
-        let ends_at = round.began_at + ROUND_MAX;
+        let ends_at = round.began_at + Duration::from_micros(crate::knob!("RMAX", 400));
         if round.unanswered == 0 || now >= ends_at {
             round.number += 1;
             (round.began_at, round.unanswered) = (now, 0);

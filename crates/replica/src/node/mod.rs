@@ -137,6 +137,7 @@ pub struct Node {
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
     rounds: OnceCell<Rounds>,
+    sets: RefCell<BTreeMap<BoxId, Rounds>>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     pub(crate) fetching_map: Cell<bool>,
@@ -185,6 +186,7 @@ impl Node {
             announced: RefCell::default(),
             may_veto: Cell::new(false),
             rounds: OnceCell::new(),
+            sets: RefCell::default(),
             vetoing: RefCell::default(),
             fetching_map: Cell::new(false),
             seeds: RefCell::default(),
@@ -213,6 +215,7 @@ impl Node {
     }
 
     pub(crate) fn next_era(&self, change: impl FnOnce(&mut Era)) {
+        fabric::trace::count("era");
         let mut era = Era::clone(&self.era());
         change(&mut era);
         era.number = self.era().number + 1;
@@ -231,6 +234,15 @@ impl Node {
     pub(crate) fn pace_links(&self) {
         let era = self.era();
         let boxes = era.map.members().count();
+        if fabric::knob!("SETS", 0) == 1 && self.rounds.get().is_some() {
+            for lease in era.leases() {
+                let first = era.map.partitions.iter().find(|it| it.replicas().any(|(_, site)| site.box_id == lease.box_id));
+                let leader = first.and_then(|it| it.replicas().map(|(_, site)| site.box_id).min()).unwrap_or(lease.box_id);
+                lease.link.send_in(Some(self.sets.borrow_mut().entry(leader).or_default()));
+                lease.link.set_window(1);
+            }
+            return;
+        }
         era.leases().for_each(|lease| pace(&lease.link, boxes, self.rounds.get()));
         // Beside a box that is out, nearly every round asks a witness-only box too.
         for (_, link) in self.witnesses.links.borrow().iter().filter(|it| era.map.member(*it.0).is_none()) {
