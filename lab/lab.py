@@ -3,7 +3,7 @@
 import sys, json, subprocess, os, glob, tempfile, time, shutil
 big = len(os.sched_getaffinity(0)) > 8
 D = dict(bin="target/profiling/ppool" if not big else "target/release/ppool", keys="200000" if big else "40000", servers="400" if big else "80",
-  boxes="24" if big else "6", cores="16,10,5" if big else "1,2,1", rates="100,200,300,c2,c32" if big else "20,40,c2,c32", s="1.5", route="cluster" if big else "near", trace="", stop="" if big else "meta,mender", size="" if big else "600M", roles="", mix="get = 85, put = 11, insert = 0, delete = 0, cas = 3, incr = 1")
+  boxes="24" if big else "6", cores="16,10,5" if big else "1,2,1", rates="100,150,200,250,c2,c32" if big else "20,40,c2,c32", s="1", route="cluster" if big else "near", trace="", stop="" if big else "meta,mender", size="" if big else "600M", roles="", mix="get = 85, put = 11, insert = 0, delete = 0, cas = 3, incr = 1")
 for spec in sys.argv[1:]:
     o = D | dict(w.split("=",1) for w in spec.split())
     d = tempfile.mkdtemp()
@@ -14,8 +14,8 @@ for spec in sys.argv[1:]:
         if i == 0: t += t[t.index("[[phase]]"):].replace("rate=0", "rate=5000")
     open(d+"/w.toml","w").write(t)
     l,g,b = o["cores"].split(",")
-    cmd = [o.get("load", o["bin"]),"bench",d+"/w.toml","--json","--ppool",o["bin"],"--boxes",o["boxes"],"--cores",f"load={l},gateways={g},boxes={b}"]
-    cmd += {"cluster":["--cluster"],"near":["--gateways","1"],"mixed":["--gateways","1","--mixed-pipelines"],"one":["--cluster","--gateways","1"]}[o["route"]]
+    cmd = [o.get("load", o["bin"]),"bench",d+"/w.toml","--json",*(["--ppool",o["bin"]] if o["route"]!="lib" else []),"--boxes",o["boxes"],"--cores",f"load={l},gateways={g},boxes={b}".replace("gateways=0,","")]
+    cmd += {"cluster":["--cluster"],"near":["--gateways","1"],"mixed":["--gateways","1","--mixed-pipelines"],"lib":[],"one":["--cluster","--gateways","1"]}[o["route"]]
     shm = tempfile.mkdtemp(dir="/dev/shm", prefix="front-"); cmd += ["--dir", shm]
     if o["size"]: cmd += ["--box-size", o["size"]]
     if "homes" in o: cmd += ["--gateway-flag=--home-threads="+o["homes"]]
@@ -36,7 +36,7 @@ for spec in sys.argv[1:]:
         threading.Thread(target=stop).start()
     if "perf" in o:
         time.sleep(float(o["perf"]))
-        subprocess.run(["perf","record","-q","-a" if big else "-C4-7","-e","cpu-clock","-F","2000","-o","/tmp/front.perf","sleep","1.5"], stdout=subprocess.DEVNULL)
+        subprocess.run(["perf","record","-q","-a" if big else "-C4-7","-e","cpu-clock","-F","2000" if big else "8000","-o","/tmp/front.perf","sleep","1.5"], stdout=subprocess.DEVNULL)
     p.stdout = p.communicate()[0]
     print("#", spec)
     try: rep = json.loads(p.stdout)

@@ -53,7 +53,7 @@ impl Pace {
         match apart {
             None => {
                 (self.size, self.last_pause) =
-                    ((4 * count).clamp(self.size, COMMANDS_MAX), self.last_pause / 2)
+                    ((4 * count).clamp(self.size, fabric::knob!("BATCH", 1024) as usize), self.last_pause / 2)
             }
             Some(Apart::Deadline) if !self.closes => self.closes = true,
             Some(_) => {

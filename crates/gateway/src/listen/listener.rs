@@ -95,6 +95,7 @@ pub fn run(
     let node_cache = client::NodeCache::new(args.collections_mib << 20);
     let (nodes, other_bytes) = (node_cache.clone(), (args.memory_mib as u64 + args.cache_mib as u64) << 20);
     watch_memory(Box::new(move || other_bytes + nodes.held_bytes() as u64))?;
+    if fabric::knob!("HOMES", 0) > 0 { args.home_threads = std::num::NonZeroUsize::new(fabric::knob!("HOMES", 0) as usize); }
     args.fit_homes_to(pool.boxes.len());
     let passwords = Passwords::load(args.password_file.as_deref(), PASSWORD_BYTES_MAX)?;
     let has_password = passwords.is_some();

@@ -65,6 +65,7 @@ impl Lookout {
 
     fn look(&self) {
         let mut callers = self.asked_for.borrow_mut();
+        if fabric::knob!("NOLOOK", 0) == 1 { callers.clear(); }
         if callers.is_empty() {
             return;
         }
