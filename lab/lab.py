@@ -6,6 +6,7 @@ D = dict(bin="target/profiling/ppool" if not big else "target/release/ppool", ke
   boxes="24" if big else "6", cores="16,10,5" if big else "1,2,1", rates="100,150,200,250,c2,c32" if big else "20,40,c2,c32", s="1", route="cluster" if big else "near", trace="", stop="" if big else "meta,mender", size="" if big else "600M", roles="", mix="get = 85, put = 11, insert = 0, delete = 0, cas = 3, incr = 1")
 for spec in sys.argv[1:]:
     o = D | dict(w.split("=",1) for w in spec.split())
+    if "TOGGLE" in o: o |= dict(trace="1", s="7")
     d = tempfile.mkdtemp()
     t = f'name="w"\nseed=2\nkeys={o["keys"]}\npreload=1.0\nkey_bytes=[16,40]\nservers={o["servers"]}\n'
     rates = ["c2"] + o["rates"].split(",")
@@ -50,7 +51,15 @@ for spec in sys.argv[1:]:
         if o["roles"]: line += " " + " ".join(f'{k[:3]}{v["busy_cores"]:.1f}/{v["busiest_thread"]:.2f}' for k,v in ph["roles"].items() if v["busy_cores"]>.05) + "\n"
         out.append(line)
     print(" | ".join(out))
-    if o["trace"]:
+    if "TOGGLE" in o:
+        import statistics as st
+        rows = [json.loads(x) for f in sorted(glob.glob(d+"/trace-*"))[:1] for x in open(f)]
+        rows = [w for w in rows if w["side"][1] and w.get("write",[0])[0] > 1000][3:-1]
+        for side in 0, 1:
+            r = [w for w in rows if w["side"][0] == side]
+            m = lambda k, i: st.median(w[k][i] for w in r)
+            print(f' {side} n{len(r)} w{m("write",0)/1e3:.1f}k {m("write",1):.0f}/{m("write",2):.0f} g{m("gets",1):.0f}/{m("gets",2):.0f} f{m("rtt",0)/1e3:.0f}k {m("rtt",1):.0f}')
+    elif o["trace"]:
         rows = [json.loads(x) for f in sorted(glob.glob(d+"/trace-*"))[:1] for x in open(f)]
         share = 2 if o["route"]=="cluster" else 1
         for r, ph in zip(rates[1:], rep["phases"][2:]):

@@ -12,7 +12,11 @@ static ON: LazyLock<bool> = LazyLock::new(|| {
         use std::io::Write;
         let mut file = std::fs::File::create(format!("{dir}/trace-{}", std::process::id())).unwrap();
         loop {
-            std::thread::sleep(Duration::from_millis(500));
+            let ms = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            let next = (ms() / 250 + 1) * 250;
+            std::thread::sleep(Duration::from_millis(next - ms().min(next)));
+            let side = SIDE.swap((next / 500) % 2 == 1, std::sync::atomic::Ordering::Relaxed) as u8;
+            let settled = (next % 500 == 0) as u8;
             let mut sum = BTreeMap::<&str, Vec<u32>>::new();
             for table in ALL.lock().unwrap().iter() {
                 let mut fresh: Table = Vec::new();
@@ -24,9 +28,9 @@ static ON: LazyLock<bool> = LazyLock::new(|| {
             let cells: Vec<String> = sum.iter().map(|(name, c)| {
                 let n: u32 = c.iter().sum();
                 let at = |q: f64| { let mut s = 0; c.iter().position(|x| { s += x; s as f64 >= q * n as f64 }).unwrap() * 8 };
-                format!("\"{name}\":[{},{},{},{}]", n * 2, at(0.5), at(0.99), at(0.999))
+                format!("\"{name}\":[{},{},{},{}]", n * 4, at(0.5), at(0.99), at(0.999))
             }).collect();
-            writeln!(file, "{{{}}}", cells.join(",")).unwrap();
+            writeln!(file, "{{\"side\":[{side},{settled},0,0]{}{}}}", if cells.is_empty() { "" } else { "," }, cells.join(",")).unwrap();
         }
     });
     true
@@ -40,9 +44,10 @@ pub fn note(name: &'static str, time: Duration) {
         t[i].1[(time.as_micros() as usize / 8).min(1023)] += 1;
     });
 }
+pub static SIDE: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(true);
 pub fn count(name: &'static str) { note(name, Duration::ZERO) }
 pub struct Span(pub &'static str, Option<std::time::Instant>);
 pub fn span(name: &'static str) -> Span { Span(name, ON.then(std::time::Instant::now)) }
 impl Drop for Span { fn drop(&mut self) { if let Some(at) = self.1 { note(self.0, at.elapsed()) } } }
 #[macro_export]
-macro_rules! knob { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |v| v.parse().unwrap())); *V }}; }
+macro_rules! knob { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<(u64, bool)> = std::sync::LazyLock::new(|| (std::env::var($name).map_or($default, |v| v.parse().unwrap()), std::env::var("TOGGLE").is_ok_and(|it| it.contains($name)))); if V.1 && !$crate::trace::SIDE.load(std::sync::atomic::Ordering::Relaxed) { $default } else { V.0 } }}; }

@@ -50,6 +50,6 @@ impl KnownHeads {
             (self.place(bucket), context.round_trip.get() * ROUND_TRIPS_MAX + context.timing.tick);
         let Known { what, at, slots } = place.get();
         (what == Some((bucket, era.number))).then(|| place.take())?;
-        (bits() > 9 || context.tick_at.get() <= at + lifetime).then_some(slots)
+        (fabric::knob!("LIFE", 0) == 1 || context.tick_at.get() <= at + lifetime).then_some(slots)
     }
 }

@@ -482,7 +482,7 @@ impl Pipeline {
             && self.arrivals[0].writes == Some(true)
             && self.overdue_count == 0
             && store.worker.shared.order == Order::Strict
-            && Rc::strong_count(&store.worker.busy) <= 1 + write_batch::PIPELINES_MAX
+            && Rc::strong_count(&store.worker.busy) <= 1 + fabric::knob!("PIPES", 4) as usize
             // Events would be sent in the order of the tags.
             && !store.worker.shared.mesh.events().are_on();
         if !is_worth_a_look {

@@ -236,7 +236,7 @@ impl Node {
         let boxes = era.map.members().count();
         if fabric::knob!("SETS", 0) == 1 && self.rounds.get().is_some() {
             for lease in era.leases() {
-                let first = era.map.partitions.iter().find(|it| it.replicas().any(|(_, site)| site.box_id == lease.box_id));
+                let first = era.map.partitions.iter().step_by(16).find(|it| it.replicas().any(|(_, site)| site.box_id == lease.box_id));
                 let leader = first.and_then(|it| it.replicas().map(|(_, site)| site.box_id).min()).unwrap_or(lease.box_id);
                 lease.link.send_in(Some(self.sets.borrow_mut().entry(leader).or_default()));
                 lease.link.set_window(1);

@@ -191,6 +191,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         context.round_trip.set(round_trip);
         context.lag.set(middle(node.era().leases().map(|lease| lease.lag(now))).unwrap_or_default());
     }
+    if now.as_millis() % 25 == 0 { node.pace_links(); }
     node.review_witnesses(now);
     if node.map_is_old.get() && !node.fetching_map.replace(true) {
         context.host.spawn(Box::pin(seek_map(node.clone())));
