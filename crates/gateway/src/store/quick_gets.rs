@@ -101,13 +101,8 @@ impl Store {
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
-<<<<<<< HEAD
             fabric::trace::count("decl");
-            self.declines.note();
-            self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
-=======
             self.give_up_gets();
->>>>>>> front-mget
             return Ok(None);
         };
         self.declines.last_pause.set(0);
