@@ -101,7 +101,6 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Where the time goes, with 400 servers and 24 boxes](where-the-time-goes.md)
 - [Four hundred servers, with posts](four-hundred-servers.md)
 - [Measuring 400 servers on one machine](measuring.md)
-- [Four hundred servers, with posts](four-hundred-servers.md)
 
 ## Boxes and their links
 

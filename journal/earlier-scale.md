@@ -114,7 +114,7 @@ lagged. An earlier run took 27 s, through a bug ([journal/first-recovery.md](fir
     cargo xtask long-jobs --keys 10000000 check restart power-loss rebuild
 
 Measured on one virtual machine of 32 cores (AMD EPYC), with three boxes on tmpfs and the threads that `up` chooses: five for each box, and eight workers. **Each figure is one run.**
-Keys have 24 bytes and values 64, unless noted. [The journal](copying-in-bulk.md) has what each change gained, and the [projection](#projection) is apart.
+Keys have 24 bytes and values 64, unless noted. [The journal](copying-in-bulk.md) has what each change gained, and the [projection](../SCALE.md#projection) is apart.
 
 | job | keys | seconds | keys a second | processor time for each key, µs |
 |---|---|---|---|---|

@@ -15,20 +15,20 @@ At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 fau
 
 ## The fuzzers
 
-The gateway, `layout`, `rdb` and the files of `backup` were those of `d2719d99`. Each target ran on one core of a busy machine, with the address sanitizer. **None crashed.** Runs this short find only shallow bugs.
+They were built from `d2719d99`, with the three newest targets added. Each target ran on one core of a busy machine, with the address sanitizer. **None crashed.** Runs this short find only shallow bugs.
 
 | target | seconds | runs |
 |---|---|---|
-| `backups` | 151 | 648,583 |
-| `collections` | 241 | 371,929 |
-| `commands` | 241 | 203,181 |
+| `backups` | 552 | 1,632,859 |
+| `collections` | 642 | 1,179,681 |
+| `commands` | 642 | 343,298 |
 | `decoders` | 241 | 38,116 |
 | `frames` | 241 | 74,775 |
 | `handshake` | 241 | 20,797 |
 | `links` | 241 | 1,030,921 |
-| `posts` | 151 | 235,875 |
+| `posts` | 552 | 426,990 |
 | `replication` | 241 | 2,830,259 |
 | `requests` | 241 | 1,097,658 |
 | `scripts` | 241 | 281,341 |
-| `snapshots` | 241 | 382,930 |
-| `users` | 201 | 483,463 |
+| `snapshots` | 642 | 1,065,484 |
+| `users` | 602 | 693,163 |

@@ -7,12 +7,12 @@ These failures have no such test, and none is known to be a wrong answer.
 |---|---|---|
 | Eight of the fault runs in `cargo test` refused calls, mostly increments, and one missed the limit on a hot get's cost. | once, when all 17 shared a small part of a machine with three times more work than cores | Those runs were not traced, and pass with their share of the cores. Refused increments on such a machine are [a known issue](bugs/hot-keys-fail-with-no-fault.md#on-a-machine-that-is-short-of-cores), with a test. |
 | `a_gateway_that_is_stopped_answers_what_it_has_been_sent` lost its connection. | once, on a machine with four times more work than cores | The gateway's log shows that its ten seconds were up. The test's 300 writes take a third of a second, and on a starved core they go on steadily until that limit. |
-| `django_redis` gets `UNAVAILABLE`. | with four pools on each core, in most runs; never with one or two | It has transactions on 2,000 tags, which then outlast the timeout: [a known issue](../docs/known-issues.md). |
+| `a_script_finds_many_keys…` ran out of time. | in two of three runs with three test programs on the same cores, and never at CI's share | Intents on 512 keys of one bucket cost quadratic time, and the gateway's thread then loses its leases again and again. |
 | Two of the fault runs in `cargo test` refused six calls, after a box thawed and after one came back old. | once, at `9494682`, beside the check of the promises and other load | Both were within the same five seconds, in which the median call of either pool took 100 to 300 ms. Not traced further. |
 | Four tests of `pool` ran out of time: `django_redis`, `the_index_does_not_double_into…`, `folds_of_large_values…` and `nobody_sees_a_later_write…`. | on a machine that was also compiling: all four once, and the first and third again | Not traced. |
 | The random search said "a server uses an array that has been freed". | while witnesses were built; no seed was kept | Not traced, and not seen since. |
 | Four of five fault runs refused calls, also in a round with no fault. | with four times more work than cores | Load has not been told from a fault of the witnesses. |
-| `large_values_are_fetched_a_few_at_a_time` had a bystander's `STRLEN` refused for want of memory. | once, with over twice as much work as cores | Not traced. |
+| `large_values_are_fetched_a_few_at_a_time` had a bystander's `STRLEN` refused. | in two of three runs with three test programs on the same cores, and never at CI's share | It waits behind 900 large reads, for 30 s. |
 | Two sound replicas did not serve. | seed 140,049,048 at `2e3d8329` | Not traced. It waited for `trust-disk` beside a hung disk. |
 
 Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `HDEL`.

@@ -42,7 +42,7 @@ pub struct BoxArgs {
     populate: bool,
     /// Do not reserve the region's disk space. The box dies if the disk fills
     // Gain, not measured: the region takes disk space only as it is used. Off, because a full disk then kills the box.
-    // Turn it on for trials with regions larger than the disk. journal/earlier-runs-at-scale.md has a run with sparse
+    // Turn it on for trials with regions larger than the disk. journal/earlier-scale.md has a run with sparse
     // boxes of 1.5 TB.
     #[arg(long)]
     sparse: bool,
