@@ -4,6 +4,9 @@
 
 ## The check of the promises
 
+At `8f663f3c`, with seed 7202, 89 of the 105 scenarios made 5.4 million calls and 1,139 faults before the run was stopped. They met no wrong answer and no lost write.
+Of 78 promises they kept 57, broke 2, and did not reach 19. The broken ones were P21 and P31, in the ways that the table below gives. **Later commits have not been checked so.**
+
 At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 faults, two at a time on four busy cores. They met no wrong answer and no lost write, and kept 55 of 59 promises.
 
 | promise | scenario | what happened |
@@ -12,6 +15,12 @@ At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 fau
 | P29 | `flicker` | One slow script of 5,790 calls ended unknown at its deadline. That fits a known issue, and was not traced further. |
 | P31 | `bare` | Three boxes without a witness stayed closed after one came back empty, a known issue. |
 | P41 | `redis` | The checker wanted an error's words and its place in a script from one server. The pool gives Valkey's words in Redis's form. |
+
+## The search and the planted bugs
+
+At `d2719d99`, 4 of 14,500 seeds from 150,000,000 on failed. In one, [a drained witness left too soon](bugs/a-drained-witness-leaves-a-trusted-disk.md), which is fixed. Three were false alarms of the audit. With the fixes, 1,250 more seeds passed.
+
+Of the 528 planted bugs, 411 were run, each against its script and one seed. Those missed 41, and more seeds caught 7 of them. **34 remain uncaught,** and most of those have had no real search.
 
 ## The fuzzers
 
