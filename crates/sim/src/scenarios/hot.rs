@@ -1,6 +1,7 @@
 //! Hot keys, with the default settings: calls that must not fail, for nothing that they need has failed.
 
 use std::cell::RefCell;
+use std::sync::Mutex;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -403,19 +404,37 @@ fn a_hot_write_is_applied_once_if_done_and_never_if_refused() {
 }
 
 /// A look at four accounts needs a gap on each of them, and the transfers of other servers leave few.
+///
+/// A pool's slowest 1% are four snapshots, but twelve transfers. One late turn may have the former and not the latter, so
+/// each pool compares equal numbers of calls, and all pools together compare the shares.
 #[test]
 fn a_snapshot_is_not_starved_by_transfers() {
+    static ALL: Mutex<Vec<CallInLine>> = Mutex::new(Vec::new());
+    fn slowest_first(calls: &[CallInLine]) -> [Vec<Duration>; 2] {
+        let of_kind = |only_reads| calls.iter().rev().filter(move |call| call.only_reads == only_reads);
+        [true, false].map(|only_reads| of_kind(only_reads).map(|call| call.wait).collect())
+    }
     let run = long_line(3, 8, |calls| {
         require(calls.iter().all(|call| !call.is_refused), "a call was refused")?;
-        let [snapshots, transfers] = [true, false].map(|only_reads| {
-            let calls = Vec::from_iter(calls.iter().filter(|call| call.only_reads == only_reads));
-            calls[calls.len() * 99 / 100].wait
-        });
-        let tally = format!("the slowest snapshots took {snapshots:?}, and transfers {transfers:?}");
-        require(snapshots < transfers * 7 / 4, &tally)?;
-        require(snapshots < transfers * 5 / 4, &format!("a quarter longer: {tally}"))
+        ALL.lock().expect("nothing has panicked").extend_from_slice(calls);
+        let [snapshots, transfers] = slowest_first(calls);
+        let (few, many) = (snapshots.len(), transfers.len());
+        for (place, other) in [(few / 2, many / 2), (few / 10, many / 10), (few / 100, few / 100)] {
+            let (snapshot, transfer) = (snapshots[place], transfers[other]);
+            let tally =
+                format!("{place} snapshots took over {snapshot:?}, and {other} transfers over {transfer:?}");
+            require(snapshot < transfer * 5 / 4, &tally)?;
+        }
+        Ok(())
     });
-    with_known_issue(KnownIssue { complaints: &["a quarter longer"], percent_max: 10 }, 40, &run);
+    on_seeds(40, &run);
+    let mut all = ALL.lock().expect("nothing has panicked");
+    all.sort();
+    let [snapshots, transfers] = slowest_first(&all).map(|waits| waits[waits.len() / 100]);
+    assert!(
+        snapshots < transfers * 11 / 10,
+        "the slowest snapshots took {snapshots:?}, and transfers {transfers:?}"
+    );
 }
 
 /// Without claims the last winner mostly wins again, and the slowest call takes twenty times as long as the median.
