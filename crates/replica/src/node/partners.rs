@@ -49,7 +49,7 @@ impl Ranking {
 fn only_two_slow_partners_excuse_a_box() {
     // Boxes 0 to 2 share a partition, and so do 2 to 4.
     let lists: [&[u8]; 5] = [&[1, 2], &[0, 2], &[0, 1, 3, 4], &[2, 4], &[2, 3]];
-    let partners = Partners(lists.map(|list| list.iter().map(|&it| BoxId(it.into())).collect()).into());
+    let partners = Partners(lists.map(|list| list.iter().copied().map(BoxId).collect()).into());
     let excuses = |millis: [u64; 5]| {
         let ranking = Ranking::of((0..).map(BoxId).zip(millis.map(Duration::from_millis)));
         [0, 1, 2, 3, 4].map(|it| partners.round_trip(BoxId(it), &ranking).as_millis())
