@@ -92,6 +92,26 @@ In the third run with a late box **five writes ended unknown**. No answer was wr
 
 So this is worse than the draft, also with no fault, where the draft had 2.3 ms in its quiet run. The two did not run in turn, and the cause was not traced.
 
+## A hot key's three boxes
+
+400 servers on 24 boxes collapsed on one machine, with no fault. A closed loop of `onsale-wide` did 3 to 19 thousand calls a second at 7846d57e and at b69fa83e, with 25 to 159 frames for each call where five would do, and hundreds failed. 882a5aae did 14 to 39.
+
+Each server found a box suspect about twenty times a second. We read that so: the hottest key fills its three boxes, and each is then many times slower than the median box. To do without one sends more frames to the other two and to their witnesses, which makes those suspect too.
+
+Now a box's patience also goes by its second slowest partner. Partners share a partition, and so never a rack while the pool is whole. One slow box, or one slow rack, is still done without. Among three boxes nothing changes.
+The price is that three slow partners excuse each other.
+
+These runs took turns on 32 cores, for 3 s each. The later build also has the small savings of [another entry](what-pairs-and-posts-cost.md).
+
+| cores for the boxes | without: thousands a second, and suspicions | with |
+|---|---|---|
+| 12 | 30, 36,000; 52, 21,400 | 72, 7,353; 109, 13,324 |
+| 6 | 14, 37,155; 33, 6,823 | 42, 2,261; 30, 5,218 |
+| 6, beside a load of over 100 | 4.6, 2,938; 3.7, 10,557 | 4.5, 5,535; 3.7, 8,162 |
+
+A call still takes 8 to 13 frames there, so this eases the collapse and does not end it. It has not run on separate machines, and only a unit test covers it.
+Switching off the judging of slow boxes gained nothing, for suspicions took its place: 96 thousand against 93.
+
 ## Frames that no call asks for
 
 With 24 boxes and 60 calls a second from each of eight servers, a server sent each box 2.9 such frames a second if it only read, and 9.6 if 15% of its calls wrote.

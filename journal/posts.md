@@ -48,7 +48,7 @@ The likely cause, which was not profiled: a bucket that is served is always bein
 So puts and deletes wish only in a pool of over 48 leases, or when they starve. That number lies between the two that were measured, and is a guess. And a busy server reads the sign with only one first look in eight.
 
 That did not win the loss back. With everything else of that day merged, 0cc2d8bf made 1,971, 1,654 and 1,798 in the closed loop, in turn with 2,006, 2,119 and 2,180 at 7846d57e.
-Only one call in two hundred is then posted, so the cause may lie elsewhere. It is not traced.
+Only one call in two hundred is then posted, and [the cause lies elsewhere](what-pairs-and-posts-cost.md).
 
 ## How a post is applied once
 
