@@ -4,8 +4,12 @@
 
 ## The check of the promises
 
+At `53ce6691`, which has the last change of the product's code, all 105 scenarios ran with seed 7303: 5.6 million calls and 1,236 faults. They met no lost write, and no stale or torn answer.
+Of 78 promises they kept 60 and broke 4, and 14 have no scenario. P21, P31 and P41 broke as in the table below.
+P11 broke because a hold of 8 s was still there after 13. Its gateway had been paused, and woke with a clock that was 240 hours ahead. [The guarantees](../docs/guarantees.md) allow that while the time is in doubt.
+
 At `8f663f3c`, with seed 7202, 89 of the 105 scenarios made 5.4 million calls and 1,139 faults before the run was stopped. They met no wrong answer and no lost write.
-Of 78 promises they kept 57, broke 2, and did not reach 19. The broken ones were P21 and P31, in the ways that the table below gives. **Later commits have not been checked so.**
+Of 78 promises they kept 57, broke 2, and did not reach 19. The broken ones were P21 and P31, in the ways that the table below gives.
 
 At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 faults, two at a time on four busy cores. They met no wrong answer and no lost write, and kept 55 of 59 promises.
 
@@ -18,7 +22,7 @@ At `d2719d99`, with seed 7101, 91 scenarios made 5.9 million calls and 1,113 fau
 
 ## The search and the planted bugs
 
-At `d2719d99`, 4 of 14,500 seeds from 150,000,000 on failed. In one, [a drained witness left too soon](bugs/a-drained-witness-leaves-a-trusted-disk.md), which is fixed. Three were false alarms of the audit. With the fixes, 1,250 more seeds passed.
+At `d2719d99`, 4 of 14,500 seeds from 150,000,000 on failed. In one, [a drained witness left too soon](bugs/a-drained-witness-leaves-a-trusted-disk.md), which is fixed. Three were false alarms of the audit. With the fixes, 1,250 more seeds passed. The aim was 100,000.
 
 Of the 528 planted bugs, 411 were run, each against its script and one seed. Those missed 41, and more seeds caught 7 of them. **34 remain uncaught,** and most of those have had no real search.
 
