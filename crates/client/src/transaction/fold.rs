@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Coordinator, FEW_TAGS, Run, STALLED, directory_of, sort_into_tags};
+use super::{Coordinator, FEW_TAGS, REGROUP, Run, STALLED, directory_of, sort_into_tags};
 use crate::error::Error;
 use crate::shared::Shared;
 use crate::transaction::member::{Answer, Member, News, Reading};
@@ -57,6 +57,7 @@ pub async fn run(shared: Rc<Shared>, hot_key: Bytes, mut members: Vec<Rc<Member>
             Err(Error::Unknown) => {
                 members.iter().map(|member| is_writer(member).then_some(Err(Error::Unknown))).collect()
             }
+            Err(REGROUP) => return members.iter().for_each(|member| lines.unfold(member, None)),
             Err(error) => {
                 members = coordinator.dismiss_some(members, error);
                 continue;

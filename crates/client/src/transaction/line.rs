@@ -169,6 +169,17 @@ impl Lines {
         member.is_in_line.get() && member.keys().all(|key| lines[key].is_led_by(member))
     }
 
+    /// Whether the next fold of `members`, who have the turn, might take others along that now wait behind them.
+    pub fn have_followers(&self, members: &[Rc<Member>]) -> bool {
+        let lines = self.0.borrow();
+        let has_follower = |line: &Line| {
+            let follower = line.members.iter().skip(1).find(|it| !it.is_folded.get());
+            line.weight <= line.room() && follower.is_some_and(|it| it.company_max.get() > members.len())
+        };
+        members.iter().all(|member| member.is_in_line.get() && member.company_max.get() > members.len())
+            && members.iter().flat_map(|member| member.keys()).any(|key| has_follower(&lines[key]))
+    }
+
     pub fn news(&self, member: &Member) -> impl Future<Output = News> {
         poll_fn(|context| {
             member.waker.set(Some(context.waker().clone()));

@@ -76,6 +76,8 @@ pub struct Member {
     pub company_max: Cell<usize>,
     /// The last run of its change has put a value. Nothing else needs the room that a full pool lacks.
     pub puts: Cell<bool>,
+    /// A turn of its has waited for other servers' transactions, and is to begin again in more company.
+    pub has_regrouped: Cell<bool>,
     pub is_in_line: Cell<bool>,
     /// A transaction of several members is running it.
     pub is_folded: Cell<bool>,
@@ -107,6 +109,7 @@ impl Member {
             may_write: reading.may_write,
             company_max: Cell::new(if is_small { MEMBERS_MAX } else { 1 }),
             puts: Cell::new(false),
+            has_regrouped: Cell::new(false),
             is_in_line: Cell::new(false),
             is_folded: Cell::new(false),
             news: Cell::new(None),

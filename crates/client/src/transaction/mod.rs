@@ -82,6 +82,9 @@ const TOO_MANY_BYTES: Error = Error::Invalid(
 /// The keys of some members keep the others waiting. No caller sees this.
 const STALLED: Error = Error::Invalid("a folded transaction waits for some of its members");
 
+/// It has changed nothing, and its members are to be folded with those who have come meanwhile. No caller sees this.
+const REGROUP: Error = Error::Invalid("a transaction has waited for its turn, and others could share that");
+
 /// Counts the bytes of values that a transaction has read.
 struct Meter {
     reading: Reading,
@@ -330,7 +333,10 @@ impl Coordinator {
             members.iter().for_each(|member| self.shared.lines.leave(member));
             std::future::pending().await
         };
-        let attempts = self.in_order(self.keep_trying(first_run, change));
+        // So it goes on claiming its buckets.
+        let has_regrouped = members.iter().filter(|member| member.has_regrouped.take()).count() > 0;
+        self.progress.was_held_up.update(|was| was || has_regrouped);
+        let attempts = self.in_order(self.keep_trying(members, first_run, change));
         select(pin!(attempts), pin!(step_aside)).await.factor_first().0
     }
 
@@ -341,6 +347,7 @@ impl Coordinator {
 
     async fn keep_trying<T>(
         &self,
+        members: &[Rc<Member>],
         mut first_run: Option<FirstRun<T>>,
         change: &impl AsyncFn(&[Excerpt]) -> Run<T>,
     ) -> Result<T, Error> {
@@ -359,7 +366,11 @@ impl Coordinator {
                     }
                 };
                 if self.await_seniors().await? {
-                    // What it has read is out of date.
+                    // What it has read is out of date. Those behind it would each wait as long for a turn of their own.
+                    if !self.has_senior.get() && self.shared.lines.have_followers(members) {
+                        members.iter().for_each(|member| member.has_regrouped.set(true));
+                        return Err(REGROUP);
+                    }
                     return Ok(None);
                 }
                 has_tried = true;

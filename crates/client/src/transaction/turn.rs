@@ -12,7 +12,7 @@ use fabric::Time;
 use futures::channel::oneshot;
 use futures::future::select;
 
-use super::{Coordinator, FirstRun, Run, began_ms, fold};
+use super::{Coordinator, FirstRun, REGROUP, Run, began_ms, fold};
 use crate::error::Error;
 use crate::recall::Recall;
 use crate::shared::Shared;
@@ -126,7 +126,10 @@ impl Caller {
                 // It comes back once its keys can be read.
                 Some(News::SetAside) => looks_first = true,
                 Some(News::Turn) if look.is_none() && self.lead().await? => {}
-                Some(News::Turn) => return Box::pin(self.go_alone(look)).await,
+                Some(News::Turn) => match Box::pin(self.go_alone(look)).await {
+                    Err(REGROUP) => {}
+                    answer => return answer,
+                },
             }
         }
     }
@@ -173,7 +176,7 @@ impl Caller {
         if line.members > 1 && member.is_late_at(host.now() + line.crowded_turn, round_trip) {
             return Err(Error::Unavailable);
         }
-        if line.turns > 0 && line.turns.is_multiple_of(STREAK_MAX) {
+        if line.turns > 0 && line.turns.is_multiple_of(STREAK_MAX) && !member.has_regrouped.get() {
             let time_left = member.deadline.saturating_sub(host.now());
             host.sleep((round_trip * BREAK_ROUND_TRIPS).min(time_left / 4)).await;
         }
@@ -192,6 +195,7 @@ impl Caller {
         let answer = coordinator.take_turn(std::slice::from_ref(&self.member), first_run, &change).await;
         lines
             .longest(&self.member)
+            .filter(|_| !self.member.has_regrouped.get())
             .inspect(|line| lines.note_turn(&line.key, host.now() - began, self.member.timeout()));
         self.was_held_up |= coordinator.progress.was_held_up.get();
         answer
