@@ -66,31 +66,49 @@ fn go_on_in_steps<'a>(
     slots: Option<[Slot; 3]>,
 ) -> LocalBoxFuture<'a, Result<Found, Error>> {
     Box::pin(async move {
-        let found = get_in_steps(shared, key, deadline, era, slots).await?;
-        if matches!(&found, Found::Present(item, _) if shared.seems_alive(item.expires_at_ms())) {
-            let retry = Retry::new(&shared.node, shared.node.map().locate(key).0, deadline);
-            retry.run(async |step| step.check_clock().await).await?;
+        let (host, mut seen) = (shared.host(), slots.zip(Some(era)));
+        let turn = match shared.same_gets.go_on(key) {
+            Some(turn) => turn,
+            None => {
+                seen = None;
+                let patience = host.sleep(deadline.saturating_sub(host.now()) / 2);
+                match shared.same_gets.wait(key, patience).await {
+                    Ok(answer) => return answer,
+                    Err(turn) => turn,
+                }
+            }
+        };
+        let answer = async {
+            let found = get_in_steps(shared, key, deadline, seen).await?;
+            if matches!(&found, Found::Present(item, _) if shared.seems_alive(item.expires_at_ms())) {
+                let retry = Retry::new(&shared.node, shared.node.map().locate(key).0, deadline);
+                retry.run(async |step| step.check_clock().await).await?;
+            }
+            Ok(found)
+        };
+        let answer = answer.await;
+        // The others may have more time.
+        if answer.is_ok() || host.now() < deadline {
+            turn.share(&answer);
         }
-        Ok(found)
+        answer
     })
 }
 
-/// `slots` have been read already, in `era`.
+/// It may have `seen` the slots already, in some era.
 async fn get_in_steps(
     shared: &Shared,
     key: &[u8],
     deadline: Time,
-    era: Rc<Era>,
-    slots: Option<[Slot; 3]>,
+    seen: Option<([Slot; 3], Rc<Era>)>,
 ) -> Result<Found, Error> {
     let (bucket, fingerprint) = shared.node.map().locate(key);
     let mut retry = Retry::new(&shared.node, bucket, deadline);
     let mut step = retry.step();
-    if let Some(slots) = slots.filter(|_| Rc::ptr_eq(&era, step.era())) {
+    // That era ends here. If it were held, it would hold up grace.
+    if let Some((slots, _)) = seen.filter(|(_, era)| Rc::ptr_eq(era, step.era())) {
         Replica::POSITIONS.into_iter().zip(slots).for_each(|(replica, slot)| _ = step.see(replica, slot));
     }
-    // An era that is held would hold up grace.
-    drop(era);
     let (mut room, mut ceiling) = (None, None);
     loop {
         match attempt(shared, &step, key, fingerprint, retry.races(), &mut ceiling, room.take()).await {

@@ -6,5 +6,6 @@ pub(crate) mod getter;
 pub(crate) mod known_heads;
 pub(crate) mod large_reads;
 pub(crate) mod quick_get;
+pub(crate) mod same_gets;
 pub(crate) mod same_reads;
 pub(crate) mod watermark;

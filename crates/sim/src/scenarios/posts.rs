@@ -1,7 +1,7 @@
 //! Writes that servers make for each other, on boards that lose letters and show old ones again.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::Parser;
 use client::{Condition, Expiry, Increment, Server};
@@ -103,6 +103,32 @@ fn a_seat_has_one_holder_among_posted_puts_deletes_and_deadlines() {
         let (taken, freed) = (taken.get(), freed.get());
         require(versions.borrow().len() == taken && taken > 20, "holds have shared a version, or are few")?;
         require(taken == freed + usize::from(is_held), &format!("taken {taken} times, and freed {freed}"))
+    });
+}
+
+/// The increments keep the log open. A value that a get has found replaced after its put must never come back.
+#[test]
+fn a_posted_put_takes_effect_within_its_call_beside_puts_that_could_absorb_it() {
+    play_with_servers_on_seeds(4, SERVERS, ms(1), async |pool, nodes| {
+        let (puts, replaced, came_back) = (Cell::new(0), RefCell::new(BTreeMap::new()), Cell::new(None));
+        let call = async |server: &Server| {
+            if pool.world.dice.one_in(4) {
+                return server.increment("{row}looks", 1, 0..=i64::MAX).await.map(drop);
+            }
+            let own = puts.replace(puts.get() + 1);
+            server.put("{row}seat", format!("{own}")).await?;
+            let began = pool.world.now();
+            let found = number_in(server.get("{row}seat").await?);
+            if replaced.borrow().get(&found).is_some_and(|&by| by < began) {
+                came_back.set(Some(found));
+            }
+            if found != own {
+                replaced.borrow_mut().insert(own, pool.world.now());
+            }
+            Ok(())
+        };
+        let outcome = crowd(pool, &nodes, call).await;
+        came_back.get().map_or(outcome, |value| Err(format!("{value} has come back")))
     });
 }
 
