@@ -10,3 +10,4 @@ The machines are those of [the last run](where-the-time-goes.md), the fewest tha
 | 1. Why do calls fail with no fault? Four runs have had such calls, and none said which they were. A short run comes first, so that a cause can be mended before the others. | Each failed call has its kind, its key, its wait and the place that gave it up. |
 | 2. Do 400 servers get their calls from 24 boxes, with skewed keys and holds, through the library and through cluster gateways? Three runs each, in turn, with 64 and with 256 calls in flight. | No failed call and no wrong answer. 3 million a second, 0.75 of the bare verbs, and level with Valkey. The p99 is given in bare round trips. |
 | 3. What does it cost to lose a box's machine at the peak, by each of the two routes? | No failed call, and a recorded history that keeps every promise. |
+| 4. Added after the short run, in which the library collapsed with 256 in flight: does it still, if the gets of one key share their steps and no posted put is absorbed? | No failed get, and more calls a second with 256 in flight than with 64. No put ends unknown before its deadline. |
