@@ -98,6 +98,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [What an idle pool costs](idle.md)
 - [Which mechanisms pay for themselves](mechanisms-that-pay.md)
 - [Where the time goes, with 400 servers and 24 boxes](where-the-time-goes.md)
+- [Four hundred servers, with posts](four-hundred-servers.md)
 - [Measuring 400 servers on one machine](measuring.md)
 
 ## Boxes and their links
@@ -136,6 +137,7 @@ Each entry records one decision: the problem, the options with their figures, th
 ## Runs of earlier code
 
 - [Earlier benchmarks](earlier-benchmarks.md)
+- [Earlier runs at scale](earlier-scale.md)
 - [What the fixes since a151d91d cost: earlier runs](what-the-fixes-of-format-6-cost.md)
 - [Two billion keys](two-billion-keys.md)
 - [What earlier test runs showed](earlier-test-runs.md)

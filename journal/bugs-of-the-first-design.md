@@ -15,7 +15,7 @@ By the fault runs. All are fixed, and none had given a wrong answer.
 | No standby took over from a mender that reached etcd but not the boxes | It kept renewing its lead. It now resigns. |
 | In a long drought nearly every put waited 1.5 s to be refused | A shelf known to be empty was waited for again. |
 
-On separate machines. None had given a wrong answer. [SCALE.md](../SCALE.md) has the runs since.
+On separate machines. None had given a wrong answer. [earlier-scale.md](earlier-scale.md) has the runs since.
 
 | what happened | why |
 |---|---|

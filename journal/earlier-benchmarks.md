@@ -168,7 +168,7 @@ Where values grow much, most calls of the change are deletes, and more and more 
 | The on-sale beside such a change, 70% full: read p99 2 ms, write p99 10 ms | **Missed for reads.** One run† at 20,000 calls a second: 1.9 and 2.6 ms alone, and 2.8 and 3.7 ms beside 5,000 calls a second of the change. Seven processes shared the four cores, and goodput was not searched for. |
 | The time to make room is the same in boxes of 1 GiB and of 16 GiB | No room has to be made. For 500 B to 4 KB at 80% full, the write p99 was 17 ms in boxes of 1 GiB and 18 ms in boxes of 4 GiB, and the slowest write 234 and 323 ms. **16 GiB was not run.** |
 | Steady sizes within 3% of before | No loss shows, but the runs differ by more than 3%. Thousands a second, 3695f96 in turn with †: `onsale` (300,000 keys) 194, 163, 204 against 191, 192, 228. `overwrite` (100,000 keys, 70% full) 40, 32, 38 against 36, 43, 41. |
-| Holds that lapse unread never fill the pool | [SCALE.md](../SCALE.md) has `holds` at its full rate. |
+| Holds that lapse unread never fill the pool | [earlier-scale.md](earlier-scale.md) has `holds` at its full rate. |
 
 ## TLS to a gateway
 

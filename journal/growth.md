@@ -61,7 +61,7 @@ call, but was still growing when that run ended.
 
 ## Limits
 
-- All workers split now ([SCALE.md](../SCALE.md#on-separate-machines-before-the-jobs-went-in-bulk) has two larger runs). But it is still one level at a time, and each level copies half of the data. A pool that is far too small would do better to jump several.
+- All workers split now ([earlier-scale.md](earlier-scale.md#on-separate-machines-before-the-jobs-went-in-bulk) has two larger runs). But it is still one level at a time, and each level copies half of the data. A pool that is far too small would do better to jump several.
 - The partitions of a batch are neighbours, and so share their boxes. In a large pool a batch should be spread over all of them.
 - All boxes have the same level for all their arrays, and the pool is judged as a whole. Keys that crowd into a few partitions do not make it grow.
 - It never shrinks, and the number of partitions stays as it was.

@@ -2,7 +2,7 @@
 
 ## The problem
 One thread of one mender took every replica through its buckets. It kept its place in its own memory, so a change of leader began every job again. A rebuild used that one core in full
-(7.1 s of CPU in 7.4 s), and [SCALE.md](../SCALE.md) projected five hours for a box at the target. Nobody could see a job's rate, or slow it down.
+(7.1 s of CPU in 7.4 s), and [earlier-scale.md](earlier-scale.md) projected five hours for a box at the target. Nobody could see a job's rate, or slow it down.
 
 ## The options
 Only the second was built.
@@ -43,7 +43,7 @@ Under `pace 50M`, a rejoin that reads 192 MB of slots took 4.2 s. `status` said 
 - **A bucket's step began by reading its slots again.** It now takes them from the survey, if no grace can have passed since. Together with more tasks at once, a rebuild on one thread went from 10.2 s to 7.0.
 - We looked for a hot spot in the rest, and found none. A path that copies buckets in bulk, without steps, would be a second swap to keep right, and was not built.
 
-[SCALE.md](../SCALE.md#on-separate-machines-before-the-jobs-went-in-bulk) has the runs, also those under load on 24 machines.
+[earlier-scale.md](earlier-scale.md#on-separate-machines-before-the-jobs-went-in-bulk) has the runs, also those under load on 24 machines.
 
 ## Not done
 - [A rejoin still reads every slot](rejoin-by-changes.md).

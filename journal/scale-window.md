@@ -8,7 +8,7 @@ servers: up to 256 frames could be unanswered on a link.
 **Tried.** Let the replies set the pace. With a window of N, verbs gather in the open frame while N are unanswered. A
 box on a disk already asked for this. An idle link still sends at once, and the busier the network, the fuller the frames.
 
-Thousands of operations a second (exchanges an operation), on separate machines as in [SCALE.md](../SCALE.md), uniform
+Thousands of operations a second (exchanges an operation), on separate machines as in [earlier-scale.md](earlier-scale.md), uniform
 keys, one run each:
 
 | boxes | servers x depth | window 256 | 4 | 2 | 1 |

@@ -4,7 +4,7 @@
 
 **Problem.** A server with two calls in flight shares no frames, so it pays for each exchange, and a get took three:
 a slot on each follower, then the record on one of them. `onsale-wide` needed 3.8 an operation, and on separate machines
-the pool and the bare verbs alike ran out of packets ([SCALE.md](../SCALE.md)).
+the pool and the bare verbs alike ran out of packets ([earlier-scale.md](earlier-scale.md)).
 
 **The idea.** A get has two round trips anyway, and the second slot need not be in the first. Ask one follower; then ask
 the other for its slot *and* its record in one frame. For that the first must know where the second keeps the record.
