@@ -42,6 +42,10 @@ impl Turn {
         Turn { rounds: rounds.clone(), round: 0, is_awaited: false }
     }
 
+    pub fn is_in(&self, rounds: &Rounds) -> bool {
+        Rc::ptr_eq(&self.rounds.0, &rounds.0)
+    }
+
     /// Lets the link send now, or says when it may at the latest. `waker` is woken if it may sooner. The round waits for
     /// the link's answer only if it `is_prompt`.
     pub fn take(&mut self, now: Time, is_prompt: bool, waker: &Waker) -> Result<(), Time> {
@@ -138,7 +142,8 @@ mod tests {
 
     #[test]
     fn a_link_that_ends_or_leaves_holds_up_nobody() {
-        for leave in [Link::close, |link: &Link| link.send_in(None)] {
+        let join_others = |link: &Link| link.send_in(Some(&Rounds::default()));
+        for leave in [Link::close, |link: &Link| link.send_in(None), join_others] {
             let rounds = Rounds::default();
             let (quick, other) = (link_in(&rounds), link_in(&rounds));
             assert!(sends(&quick, START) && sends(&other, START));

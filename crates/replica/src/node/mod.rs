@@ -4,6 +4,7 @@ pub(crate) mod heap;
 pub(crate) mod lease;
 pub mod notch;
 pub(crate) mod outlook;
+pub(crate) mod pace;
 pub(crate) mod rack;
 pub(crate) mod secured_cache;
 pub(crate) mod slowness;
@@ -15,11 +16,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use fabric::{Link, Rounds, Time};
+use fabric::{Link, Time};
 use layout::{BoxId, Bucket, Epoch, Geometry, Map, PartitionId};
 use protocol::{BoxSet, Floor, Generation, Group, Growth, Replica};
 
 use self::lease::Lease;
+use self::pace::Pacer;
 use self::secured_cache::Secured;
 use self::standing::WitnessLinks;
 use crate::board::Tenant;
@@ -90,19 +92,6 @@ impl Era {
     }
 }
 
-/// Sets when a link's verbs wait for others, in a pool of so many `boxes`. A network runs out of packets before bytes.
-///
-/// A few links send in `rounds` (journal/frames-in-rounds.md), but none waits for a disk, or for the slowest of many boxes.
-/// The more boxes the verbs are spread over, the emptier the frames are, and so the fewer may be unanswered.
-pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
-    link.send_in(rounds.filter(|_| boxes < 12 && !link.greeting().on_disk));
-    link.set_window(match boxes {
-        ..6 => usize::MAX,
-        6..12 => 2,
-        _ => 1,
-    });
-}
-
 /// How the attempts to get a lease on a box are going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reach {
@@ -136,7 +125,7 @@ pub struct Node {
     /// It is a server, whose calls must not wait for a mender to abandon a move.
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
-    rounds: OnceCell<Rounds>,
+    pacer: OnceCell<Pacer>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     pub(crate) fetching_map: Cell<bool>,
@@ -184,7 +173,7 @@ impl Node {
             witnesses: WitnessLinks::default(),
             announced: RefCell::default(),
             may_veto: Cell::new(false),
-            rounds: OnceCell::new(),
+            pacer: OnceCell::new(),
             vetoing: RefCell::default(),
             fetching_map: Cell::new(false),
             seeds: RefCell::default(),
@@ -224,17 +213,24 @@ impl Node {
     /// Says that callers wait for this node's steps.
     pub fn become_server(&self) {
         self.may_veto.set(true);
-        self.rounds.get_or_init(Rounds::default);
+        self.pacer.get_or_init(Pacer::default);
         self.pace_links();
     }
 
     pub(crate) fn pace_links(&self) {
         let era = self.era();
+        let groups = pace::groups(&era.map);
         let boxes = era.map.members().count();
-        era.leases().for_each(|lease| pace(&lease.link, boxes, self.rounds.get()));
+        let pace = |box_id, link: &Link| {
+            let group = groups.iter().position(|group| group.contains(box_id));
+            pace::pace(link, boxes, self.pacer.get().and_then(|it| it.rounds(boxes, group)).as_ref());
+        };
+        era.leases().for_each(|lease| pace(lease.box_id, &lease.link));
         // Beside a box that is out, nearly every round asks a witness-only box too.
-        for (_, link) in self.witnesses.links.borrow().iter().filter(|it| era.map.member(*it.0).is_none()) {
-            pace(link, boxes, self.rounds.get());
+        for (&box_id, link) in
+            self.witnesses.links.borrow().iter().filter(|it| era.map.member(*it.0).is_none())
+        {
+            pace(box_id, link);
         }
     }
 
