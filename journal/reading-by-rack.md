@@ -7,7 +7,7 @@
 | option | crosses zones | |
 |---|---|---|
 | Read the near record alone. | slots | It answers from a twin (`a_twin_in_the_servers_own_rack_is_not_believed`). |
-| **Read the near record, and the believed one's header beside it. Compare their authors.** | slots and 288 bytes | Chosen. |
+| **Read the near record, and the believed one's header beside it. Compare their authors.** | slots and 112 bytes, or 288 beside other keys | Chosen. With 288 for all, a get of 1,500 bytes still sent 512 across. |
 | Put a hash of the author in the slot. | slots | It would also save a round trip between zones. But a slot's four words are full, and a fifth makes the index and every get larger. Not built. |
 
 A step needs no comparison: it takes the entries from the believed header, and each value has its own name and checksum.

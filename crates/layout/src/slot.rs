@@ -71,6 +71,11 @@ impl Summary {
         }
     }
 
+    /// How much of the record most likely holds its header, for a reader to whom each byte counts.
+    pub fn header_guess_bytes(&self) -> usize {
+        if self.neighbours || self.read_record { Header::GUESS_BYTES } else { Header::LONE_BYTES }
+    }
+
     #[inline]
     pub fn rank(&self) -> Rank {
         self.vote.rank

@@ -90,8 +90,13 @@ impl<'a> QuickGet<'a> {
             return flat.confirm().await.map(|()| Found::absent_at(rank));
         } else {
             let near = flat.nearer(holder);
-            let mut reading = self.read(flat, near.unwrap_or(holder), is_subject)?;
-            let believed = if near.is_some() { Some(self.read(flat, holder, false)?) } else { None };
+            let bytes_max = if is_subject { usize::MAX } else { Header::GUESS_BYTES };
+            let mut reading = self.read(flat, near.unwrap_or(holder), bytes_max)?;
+            let believed = if near.is_some() {
+                Some(self.read(flat, holder, summary.header_guess_bytes())?)
+            } else {
+                None
+            };
             check =
                 (!(is_subject && summary.plain) && reads_deadlines.asks()).then(|| flat.ask_clock(holder));
             let (author, found) = self.value(flat, &mut reading).await?;
@@ -116,11 +121,11 @@ impl<'a> QuickGet<'a> {
         Some(Found::present(&entry, value, rank))
     }
 
-    /// Reads all of the subject's record, or for a neighbour enough for most headers.
+    /// Reads the start of a record.
     #[inline]
-    fn read(&self, flat: &Flat, holder: Replica, is_subject: bool) -> Option<Reading<'a>> {
+    fn read(&self, flat: &Flat, holder: Replica, bytes_max: usize) -> Option<Reading<'a>> {
         let extent = flat.extent(holder)?;
-        let length = (extent.bytes as usize).min(if is_subject { usize::MAX } else { Header::GUESS_BYTES });
+        let length = (extent.bytes as usize).min(bytes_max);
         if length >= self.shared.node.geometry.part_bytes() || length > self.bytes_max {
             // The value is probably in parts.
             return None;

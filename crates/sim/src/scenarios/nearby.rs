@@ -27,7 +27,9 @@ fn count_far_bytes(pool: &Rc<Pool>) -> Rc<Cell<u64>> {
 /// Values in one part and in several, alone in their bucket or not, and also while a far box is down.
 #[test]
 fn only_headers_are_read_from_other_racks() {
-    for (length, is_one_down) in [(1900, false), (1900, true), (5000, false)] {
+    for (length, is_one_down, share) in
+        [(1500, false, 12), (1900, false, 4), (1900, true, 4), (5000, false, 4)]
+    {
         play_on_seeds(2, adjust, async move |pool, caller| {
             let keys = Vec::from_iter((0..24).map(|index| format!("{{{}}}{index}", index.min(22))));
             for (index, key) in keys.iter().enumerate() {
@@ -51,7 +53,7 @@ fn only_headers_are_read_from_other_racks() {
                 )?;
             }
             let (far, all) = (far_bytes.get(), (keys.len() * length) as u64);
-            require(far < all / 4, &format!("{far} bytes of {all} came from afar"))
+            require(far < all / share, &format!("{far} bytes of {all} came from afar"))
         });
     }
 }
