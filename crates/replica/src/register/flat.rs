@@ -313,6 +313,7 @@ impl<'a> Flat<'a> {
         let mut idle_looks = 0;
         for _ in 1..LOOKS_MAX {
             self.has_time_to_spare().then_some(())?;
+            self.node.context.stats().z_watch += 1;
             let heads = self.heads();
             self.look(read).await?;
             let (heard, summaries) = self.heard()?;

@@ -180,7 +180,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
             lease.excuse(gap, now);
         }
         // No caller waits for a mender, and it is the one that brings a slow box along.
-        if node.may_veto.get() {
+        if node.may_veto.get() && !crate::trial(1) {
             lease.judge_speed(now, usual, answered);
         }
         crate::upkeep::notice_watch::look_if_due(node, lease, now);
