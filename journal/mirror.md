@@ -14,6 +14,7 @@ None of the other options was built.
 | Which keys were deleted? | It keeps the names by bucket, in memory. | Asking the target: that knows no buckets. Tombstones in the pool: every delete would pay. |
 | What has changed in a large collection? | It keeps the nodes, and compares the old value with the new. The traffic is that of the changes, and the processor's time that of the whole. | Comparing the trees, which share their unchanged nodes. It is the next step for collections of millions, and needs the buffers of inner nodes taken into account. |
 | A difference that no transaction can hold? | It is stored on the target first, and then applied in parts. | Applying it at once: a lost region would leave half a transfer. Two copies on the target and a switch: twice the room. |
+| A part that a pool refuses for its limits? | It is halved until it fits, and the mark says how far it has come. The first version went by the bytes that it sent, but a transaction also reads what its keys held: 1,500 short writes to hashes of 20 KB left a part that nothing could apply. | Keeping each key's old size: that knows one limit of several, and not the keys that the first copy deletes. |
 | A lost answer? | Each transaction watches and changes one key, the mark. | Commands that can be repeated: `RPUSH` and `LTRIM` cannot, and a late duplicate would undo a later difference. |
 | A mirror that comes back after the switch? | `promote` removes the mark, and keys without a mark are refused. | Noticing a client's write, as `follow` does: Valkey would not tell. |
 

@@ -18,6 +18,22 @@ func lateBoxes(d dice) {
 	}
 }
 
+// One box is refilled from two of which one is damaged. Some buckets may then be refused for good, but none may be wrong.
+func refillBesideDamage(d dice) {
+	nodes := d.shuffled("box")
+	for round := 0; round < int(*stretch*3); round++ {
+		how := []func(dice, *Node){flip, misdirect, scribble}[round%3]
+		injected("one box empty, and one damaged")
+		how(d, nodes[0])
+		nodes[1].wipe()
+		nodes[1].start()
+		if until(8, func() bool { return status().Healthy }); d.coin() {
+			restart(role("gateway"))
+		}
+		crew(sc.cold, func(c *Client, i int) { c.do(get(cold(i))) })
+	}
+}
+
 func init() {
 	lag := func(d dice, peers []*Node) {
 		for i := 0; i < 10; i++ {

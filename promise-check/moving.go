@@ -11,16 +11,16 @@ import (
 	"syscall"
 )
 
-func sourceAddr() string { return *subnet + "1:7900" }
+func sourceAddr() string { return *subnet + "1:22900" }
 
 // Another Redis or Valkey, which loads that file if it is there.
-func startServer(addr, file string) *exec.Cmd {
+func startServer(addr, file string, flags ...string) *exec.Cmd {
 	host, port, _ := strings.Cut(addr, ":")
 	program := sc.source
 	if program == "valkey-server" {
 		program = valkey()
 	}
-	server := command(program, "--bind", host, "--port", port, "--save", "", "--protected-mode", "no", "--dir", *dataDir, "--dbfilename", file, "--repl-diskless-sync-delay", "0")
+	server := command(append([]string{program, "--bind", host, "--port", port, "--save", "", "--protected-mode", "no", "--dir", *dataDir, "--dbfilename", file, "--repl-diskless-sync-delay", "0"}, flags...)...)
 	must(server.Start())
 	until(20, func() bool { return !failed(ask(addr, "DBSIZE")) })
 	return server
@@ -35,8 +35,12 @@ const sourceWrites = `SET s# N; SET s# N PX MS; SET s# N NX; APPEND s# N; SETRAN
 // Redis 7.0 lacks these.
 const fieldWrites = "; HINCRBY e# m# N; HPEXPIRE e# MS FIELDS 2 m# m#; HSETEX e# PX MS FIELDS 1 m# N; HPERSIST e# FIELDS 1 m#"
 
-func (c *Client) sourceWrite() (words []any) {
-	forms := strings.Split(sourceWrites+map[string]string{"valkey-server": fieldWrites}[sc.source], ";")
+func (c *Client) sourceWrite() []any {
+	return c.fillIn(sourceWrites + map[string]string{"valkey-server": fieldWrites}[sc.source])
+}
+
+func (c *Client) fillIn(all string) (words []any) {
+	forms := strings.Split(all, ";")
 	for _, word := range strings.Fields(forms[c.rng.Intn(len(forms))]) {
 		if word == "N" {
 			word = fmt.Sprint(c.rng.Intn(100000))
@@ -106,13 +110,13 @@ func keepFollowing() {
 	must(err)
 	for ; !follower.isLast.Load(); sleep(200) {
 		fmt.Fprintln(log, "begins")
-		cmd := command(binaryPath, "follow", "--pool", poolFile(), "--threads", "2", sourceAddr())
+		cmd := command(append([]string{binaryPath, "follow", "--pool", poolFile(), "--threads", "2", sourceAddr()}, strings.Fields(sc.followFlags)...)...)
 		cmd.Stdout, cmd.Stderr = log, log
 		must(cmd.Start())
 		follower.pid.Store(int64(cmd.Process.Pid))
 		err := fmt.Sprint(cmd.Wait())
 		said := followerSaid()
-		expect(50, follower.isLast.Load() || err == "signal: killed" || err == "exit status 2" && !hasCaughtUp(), "`follow` ended by itself", "%s: %s", err, said[larger(0, int64(len(said)-300)):])
+		expect(50, follower.isLast.Load() || err == "signal: killed" || err == "exit status 2" && (!hasCaughtUp() || strings.Contains(said, "hash slots") || strings.Contains(said, "has run CLUSTER")), "`follow` ended by itself", "%s: %s", err, said[larger(0, int64(len(said)-300)):])
 		follower.exitCode.Store(int64(cmd.ProcessState.ExitCode()))
 		follower.pid.Store(0)
 	}
@@ -164,9 +168,14 @@ func content(conn *Conn, key string) string {
 			put(member)
 		}
 	case "hash":
+		var fields []any
 		for pairs := list("HGETALL", key); len(pairs) > 0; pairs = pairs[2:] {
-			if put(pairs[:2]...); sc.source == "valkey-server" {
-				put(pairs[0], fmt.Sprint(read("HPEXPIRETIME", key, "FIELDS", 1, pairs[0])))
+			put(pairs[:2]...)
+			fields = append(fields, pairs[0])
+		}
+		if sc.source == "valkey-server" && len(fields) > 0 {
+			for i, deadline := range list(append([]any{"HPEXPIRETIME", key, "FIELDS", len(fields)}, fields...)...) {
+				put(fields[i], fmt.Sprint(deadline))
 			}
 		}
 	case "stream":
@@ -183,58 +192,74 @@ func content(conn *Conn, key string) string {
 	return fmt.Sprint(kind, " until ", read("PEXPIRETIME", key), parts)
 }
 
-func contents(addr string) map[string]string {
-	conn, all := dial(addr), map[string]string{}
-	if conn == nil {
-		return all
-	}
-	defer conn.Close()
-	keys, _ := conn.call("KEYS", "*").([]any)
-	for _, key := range keys {
-		all[string(key.([]byte))] = content(conn, string(key.([]byte)))
+// Of database 0, and of the `others`, whose keys get their numbers in front.
+func contents(addr string, others ...int) map[string]string {
+	all := map[string]string{}
+	for _, database := range append([]int{0}, others...) {
+		var conn *Conn
+		if !until(10, func() bool { conn = dial(addr); return conn != nil }) {
+			return all
+		}
+		conn.call("SELECT", database)
+		var keys []any
+		until(20, func() (is bool) { keys, is = conn.call("KEYS", "*").([]any); return })
+		conn.Close()
+		parallel(8, 8, func(lane int) {
+			conn := dial(addr)
+			defer conn.Close()
+			conn.call("SELECT", database)
+			for i := lane; i < len(keys); i += 8 {
+				text := content(conn, string(keys[i].([]byte)))
+				locked(func() { all[strings.TrimPrefix(fmt.Sprintf("%d/%s", database, keys[i]), "0/")] = text })
+			}
+		})
 	}
 	return all
 }
 
-func expectSame(how, key, got, want string) {
+func expectSame(promise int, how, key, got, want string) {
 	at := 0
 	for at < len(got) && at < len(want) && got[at] == want[at] {
 		at++
 	}
 	from := larger(0, int64(at-40))
-	expect(50, got == want, "a key differs after "+how, "%s has %.120q, not %.120q", key, got[from:], want[from:])
+	expect(promise, got == want, "a key differs after "+how, "%s has %.120q, not %.120q", key, got[from:], want[from:])
 }
 
-func expectCopy(how string, got, want map[string]string) {
+func expectCopy(promise int, how string, got, want map[string]string) {
 	for _, key := range sorted(want) {
-		expectSame(how, key, got[key], want[key])
+		expectSame(promise, how, key, got[key], want[key])
 		delete(got, key)
 	}
-	expect(50, len(got) == 0, "there are further keys after "+how, "%v", sorted(got))
+	expect(promise, len(got) == 0, "there are further keys after "+how, "%v", sorted(got))
 }
 
-func auditMove() {
+func stopFollowing(promise int) bool {
 	sleep(2500) // the short times to live
-	expect(50, until(60, hasCaughtUp), "`follow` does not catch up", "%s", followerSaid())
+	expect(promise, until(60, hasCaughtUp), "`follow` does not catch up", "%s", followerSaid())
 	follower.isLast.Store(true)
 	signalFollower(syscall.SIGTERM)
 	hasEnded := until(90, func() bool { return follower.pid.Load() == 0 })
-	if !expect(50, hasEnded && follower.exitCode.Load() == 0, "`follow` does not stop well", "%s", followerSaid()) {
+	return expect(promise, hasEnded && follower.exitCode.Load() == 0, "`follow` does not stop well", "%s", followerSaid())
+}
+
+func auditMove() {
+	if !stopFollowing(50) {
 		return
 	}
 	want, gateway := contents(sourceAddr()), pool.gateways[0].Addr
 	if note("%s ends with %d keys", sc.source, len(want)); len(want) < 500 {
 		trouble("the source has too few keys")
 	}
-	expectCopy("`follow`", contents(gateway), want)
+	expectCopy(50, "`follow`", contents(gateway), want)
 
-	exporting, heir := []string{"export", "--rdb", *dataDir + "/back.rdb"}, *subnet+"1:7901"
+	exporting, heir := []string{"export", "--rdb", *dataDir + "/back.rdb"}, *subnet+"1:22901"
 	if sc.source == "valkey-server" {
 		exporting = append(exporting, "--valkey")
 	}
 	if out, err := ppool(60000, exporting...); expect(50, err == nil, "`export --rdb` fails", "%s", out) {
 		defer startServer(heir, "back.rdb").Process.Kill()
-		expectCopy("`export --rdb`", contents(heir), want)
+		expectCopy(50, "`export --rdb`", contents(heir), want)
 	}
 
 	ends := []*Conn{dial(sourceAddr()), dial(gateway)}
@@ -243,7 +268,7 @@ func auditMove() {
 			if i == 0 || key[0] != 'e' { // the pool dumps fields that expire in a form that only Redis reads
 				reply := ends[1-i].call("RESTORE", "copy", larger(0, number(ends[i].call("PEXPIRETIME", key))), ends[i].call("DUMP", key), "REPLACE", "ABSTTL")
 				if expect(50, reply == "OK", how+" fails", "%s: %v", key, reply) {
-					expectSame(how, key, content(ends[1-i], "copy"), want[key])
+					expectSame(50, how, key, content(ends[1-i], "copy"), want[key])
 				}
 			}
 		}

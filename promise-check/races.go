@@ -37,7 +37,7 @@ func (cs *contests) current(name string) *contest {
 	cs.Lock()
 	defer cs.Unlock()
 	if n := len(cs.all); n == 0 || now() > cs.all[n-1].from+2e9 {
-		cs.all = append(cs.all, &contest{key: fmt.Sprint(name, n), inHash: n%3 == 2 && !sc.library, from: now(), tokens: map[string]*Op{}})
+		cs.all = append(cs.all, &contest{key: fmt.Sprint(name, n), inHash: n%3 == 2 && !sc.library && !sc.halfLibrary, from: now(), tokens: map[string]*Op{}})
 	}
 	return cs.all[len(cs.all)-1]
 }

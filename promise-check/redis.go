@@ -202,7 +202,7 @@ func valkey() string {
 func likeRedis(d dice) {
 	addrs := []string{pool.gateways[0].Addr}
 	for i, server := range []string{"redis-server", valkey()} {
-		port := fmt.Sprint(7900 + i)
+		port := fmt.Sprint(22900 + i)
 		reference := command(server, "--bind", *subnet+"1", "--port", port, "--save", "", "--protected-mode", "no", "--dir", *dataDir)
 		must(reference.Start())
 		defer reference.Process.Kill()

@@ -77,7 +77,7 @@ func eavesdrop(bytes []byte) {
 // Adds three nodes of etcd, and returns the menders' flags.
 func newEtcd() string {
 	var clients, peers []string
-	peer := func(n *Node) string { return "http://" + strings.Replace(n.Addr, ":7", ":8", 1) }
+	peer := func(n *Node) string { return "http://" + strings.Replace(n.Addr, ":220", ":225", 1) }
 	for i := 0; i < 3; i++ {
 		n := newNode("etcd")
 		clients, peers = append(clients, "http://"+n.Addr), append(peers, n.Name+"="+peer(n))

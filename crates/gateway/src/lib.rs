@@ -116,3 +116,20 @@ pub fn run_garbage_commands(commands: impl Iterator<Item = Vec<bytes::Bytes>>) {
         }
     }
 }
+
+/// Gives a user these rules, a line for each `ACL SETUSER`. What is stored must be read as the same user, and as no other.
+#[cfg(fuzzing)]
+pub fn set_garbage_rules(changes: impl Iterator<Item = Vec<bytes::Bytes>>) {
+    use setting::Contents;
+
+    let (name, mut roll) = ("carts".into(), users::Roll::parse(&Default::default()));
+    let mut expected = users::User::new("carts".into(), 7);
+    for rules in changes {
+        if roll.set(&name, &rules, 7).is_ok() {
+            expected = expected.changed(&rules).expect("the roll has taken these rules");
+            roll = users::Roll::parse(&roll.encode().expect("one user fits"));
+            assert!(roll.names().eq([&name]));
+            assert_eq!(roll.find(&name).map(|user| user.to_line()), Some(expected.to_line()));
+        }
+    }
+}

@@ -73,6 +73,15 @@ pub fn majority(word: u64) -> u64 {
 }
 
 pub(crate) const LOCATOR_BITS: u32 = 16;
+/// For each bit of a position in a word, from the highest: the positions that have it.
+const COLUMNS: [u64; 6] = [
+    0xffff_ffff_0000_0000,
+    0xffff_0000_ffff_0000,
+    0xff00_ff00_ff00_ff00,
+    0xf0f0_f0f0_f0f0_f0f0,
+    0xcccc_cccc_cccc_cccc,
+    0xaaaa_aaaa_aaaa_aaaa,
+];
 
 /// A checksum of whole words: `hash 48 | locator 16`. The locator is the XOR of the positions of all bits that are set.
 #[inline]
@@ -85,5 +94,5 @@ fn locator(bytes: &[u8]) -> u16 {
     let parity = |word: u64| u64::from(word.count_ones() & 1);
     let fold = |(all, rows), (index, word)| (all ^ word, rows ^ (index * parity(word)));
     let (all, rows) = (0..).zip(words(bytes)).fold((0, 0), fold);
-    (0..64).fold(rows << 6, |sum, bit| sum ^ (bit * (all >> bit & 1))) as u16
+    COLUMNS.iter().fold(rows, |sum, column| sum << 1 | parity(all & column)) as u16
 }

@@ -5,7 +5,7 @@ mod sale;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::{BufReader, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,6 +19,8 @@ use crate::pool::{Pool, cpu_s, output};
 use crate::sale::Sale;
 
 const KEY_BYTES: usize = 24;
+const KEY_PREFIX: &str = "long:";
+const EXPORT: &str = "export.rdb";
 /// A key's header, and its share of the index.
 const OVERHEAD_BYTES: u64 = 112 + 112;
 /// How long a box is away before its replicas are rebuilt on the others, and how long a restart keeps it away.
@@ -43,7 +45,7 @@ struct Args {
     /// More flags for `ppool up`, such as --up=--mender-threads=4
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     up: Vec<String>,
-    /// The threads of `import` and `check` [default: their own choice]
+    /// The threads of `import`, `export` and `check` [default: their own choice]
     #[arg(long)]
     threads: Option<u16>,
     /// Run the sale's mix at this rate beside each job. Its p99 is that of reads/writes, in the median second
@@ -61,6 +63,8 @@ struct Args {
 enum Job {
     /// `ppool check`, which must find every key
     Check,
+    /// `ppool export --rdb`. Its file must hold every key once, with its value. Reading that is not counted
+    Export,
     /// A box is stopped with SIGTERM, and started two seconds later
     Restart,
     /// All boxes are killed, and started two seconds later
@@ -95,6 +99,9 @@ fn main() -> Result<()> {
         );
         let name = job.to_possible_value().context("each has a name")?;
         args.time(name.get_name(), &mut pool, args.keys, |pool| args.run(*job, pool))?;
+        if *job == Job::Export {
+            args.read_back(&pool.path(EXPORT))?;
+        }
     }
     Ok(())
 }
@@ -129,7 +136,7 @@ impl Args {
         let counts_from = work(pool)?;
         let seconds = counts_from.elapsed().as_secs_f64();
         let mut by_role = BTreeMap::new();
-        if ["import", "check"].contains(&name) {
+        if ["import", "check", "export"].contains(&name) {
             by_role.insert("command".to_owned(), cpu_s(std::process::id(), true) - commands_before);
         }
         for (pid, (role, after)) in pool.cpu_s().into_iter().filter(|(_, (role, _))| role != "witness") {
@@ -166,13 +173,34 @@ impl Args {
         let mut file = BufWriter::with_capacity(1 << 20, File::create_new(path)?);
         file.write_all(b"REDIS0011")?;
         for number in numbers {
-            write!(file, "\0{}long:{number:019}", KEY_BYTES as u8 as char)?;
+            write!(file, "\0{}{KEY_PREFIX}{number:019}", KEY_BYTES as u8 as char)?;
             file.write_all(&[&[0x80][..], &u32::from(self.value_bytes).to_be_bytes()].concat())?;
-            let value = number.to_le_bytes().repeat(usize::from(self.value_bytes).div_ceil(8));
-            file.write_all(&value[..self.value_bytes.into()])?;
+            file.write_all(&self.value(number))?;
         }
         file.write_all(b"\xff\0\0\0\0\0\0\0\0")?;
         Ok(file.flush()?)
+    }
+
+    fn value(&self, number: u64) -> Vec<u8> {
+        number.to_le_bytes().into_iter().cycle().take(self.value_bytes.into()).collect()
+    }
+
+    fn read_back(&self, path: &Path) -> Result<()> {
+        let mut reader = rdb::Reader::new(BufReader::new(File::open(path)?), u32::MAX.into())?;
+        let mut is_missing = vec![true; self.keys as usize];
+        while let Some(rdb::Key { name, value, .. }) = reader.next_key()? {
+            // The others are the sale's.
+            let Some(digits) = name.strip_prefix(KEY_PREFIX.as_bytes()) else { continue };
+            let number: u64 = str::from_utf8(digits)?.parse()?;
+            let is_new = is_missing.get_mut(number as usize).is_some_and(std::mem::take);
+            ensure!(is_new, "key {number} is one too many");
+            let is_right = matches!(value, rdb::Value::String(it) if it == self.value(number));
+            ensure!(is_right, "key {number} has another value");
+        }
+        let missing = is_missing.into_iter().filter(|it| *it).count();
+        ensure!(missing == 0, "{missing} keys are missing");
+        println!("all {} keys were read back", self.keys);
+        Ok(fs::remove_file(path)?)
     }
 
     /// Returns when its time began to count.
@@ -192,6 +220,9 @@ impl Args {
                 let has_all = |keys| (self.keys..=self.keys + extra).contains(&keys);
                 ensure!(report["keys"].as_u64().is_some_and(has_all), "keys are missing: {report}");
                 Ok(began)
+            }
+            Job::Export => {
+                self.command(pool, &["export", "--rdb", &pool.path(EXPORT).to_string_lossy()]).map(|_| began)
             }
             Job::Restart => pool.stop(first, Signal::TERM).and_then(|()| come_back(pool, first)),
             Job::PowerLoss => pool.stop(&boxes, Signal::KILL).and_then(|()| come_back(pool, &boxes)),

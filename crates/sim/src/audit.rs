@@ -420,9 +420,8 @@ impl Observer for Auditor {
                 self.metas.borrow_mut().insert(target.greeting().boot.0, sender.name.clone());
                 Ok(())
             }
-            (Verb::Cas { expected, new, .. }, Place::SegmentWord { .. })
-                if self.is_foreign_meta(access)
-                    && ![expected, new].into_iter().any(|it| is_a_servers(target, it)) =>
+            (Verb::Cas { .. }, Place::SegmentWord { .. })
+                if self.is_foreign_meta(access) && !takes_or_returns_room(access) =>
             {
                 Err("sweeps a box that another meta has taken".into())
             }
@@ -453,13 +452,13 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
 }
 
-/// Whether a segment's word names a lease that a server has now. No sweep changes or writes such a word, but a meta's
-/// go-between takes room and gives it back like any server.
-fn is_a_servers(model: &ModelBox, word: u64) -> bool {
-    let Segment::Held(pass) = Segment::from_word(word) else { return false };
-    let is_servers_slot = (layout::SERVER_SLOTS_START..model.greeting().lease_slots).contains(&pass.slot);
-    let holder = || fabric::Pass { key: model.word(fabric::wire::lease_address(pass.slot)), ..pass };
-    is_servers_slot && Segment::Held(holder()).to_word() == word
+/// Whether a CAS takes a free segment for the server's lease under which it was sent, or gives back one that this lease
+/// holds. A meta's go-between does that like any server, on any box.
+fn takes_or_returns_room(&Access { pass, verb, .. }: &Access) -> bool {
+    let (Some(pass), Verb::Cas { expected, new, .. }) = (pass, verb) else { return false };
+    let held = Segment::Held(pass).to_word();
+    let takes = new == held && matches!(Segment::from_word(expected), Segment::Ready { .. });
+    pass.slot >= layout::SERVER_SLOTS_START && (takes || expected == held)
 }
 
 /// A byte is live if a head reaches it, even a quarantined one, or would after a power loss.

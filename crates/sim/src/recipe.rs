@@ -30,6 +30,9 @@ pub struct Recipe {
     pub more_witness_boxes: usize,
     pub region_bytes: u64,
     pub scratch_bytes: u64,
+    /// With 0, each thread of a gateway has the least that it can.
+    #[cfg(test)]
+    pub gateway_memory_bytes: usize,
     /// The boxes have more scratch space, for copies of their commit notes.
     pub copies_notes: bool,
     pub lease_slots: u32,
@@ -230,6 +233,8 @@ impl Recipe {
             has_witness_boxes: true,
             more_witness_boxes: 0,
             scratch_bytes: 64 << 10,
+            #[cfg(test)]
+            gateway_memory_bytes: 0,
             copies_notes: true,
             // With the fewest, dead servers' leases must be revoked before new ones can be had.
             lease_slots: servers as u32 + dice.pick(&[6, 12]),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fabric::Time;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{TransactionId, Version};
+use layout::{Note, TransactionId, Version};
 use protocol::transaction::{Decision, Effect, Verdict};
 use protocol::{Fate, Timeline};
 use replica::Node;
@@ -628,35 +628,33 @@ impl<'a> Errand<'a> {
         self.in_one_timeline(conclude).await
     }
 
-    /// Tidies up for a coordinator whose attempt, in this `timeline`, has had this `fate`.
+    /// Tidies up for a coordinator whose attempt, in this `timeline`, has had this `fate`. Of the tags that the
+    /// `decision_note` names, only `others` may still have intents.
     pub async fn follow(
         self,
         (id, timeline): (TransactionId, Timeline),
         fate: Fate,
-        anchor: Place,
+        (anchor, decision_note): (Place, Bytes),
         others: Vec<Place>,
     ) -> Result<(), Error> {
         match fate {
-            Fate::Applied => self.follow_commit((id, timeline), anchor, others).await,
+            Fate::Applied => {
+                match self.within(timeline).tidy_up(id, Decision::Committed, anchor.clone(), &others).await {
+                    // A restore may have brought back intents that had been applied.
+                    Err(LAPSED) => {
+                        let all = Note::decode(&decision_note).ok_or(Error::Corrupt)?.keys;
+                        self.conclude(id, anchor.key, all.into_iter().map(Place::from).collect()).await
+                    }
+                    outcome => outcome,
+                }
+            }
             Fate::Dropped => self.give_up(id, anchor.key, others).await,
             Fate::Unknown => self.conclude(id, anchor.key, others).await,
         }
     }
 
-    /// Like [`Errand::conclude`], for a coordinator that has committed in this `timeline`.
-    async fn follow_commit(
-        self,
-        (id, timeline): (TransactionId, Timeline),
-        anchor: Place,
-        others: Vec<Place>,
-    ) -> Result<(), Error> {
-        match self.within(timeline).tidy_up(id, Decision::Committed, anchor.clone(), &others).await {
-            Err(LAPSED) => self.conclude(id, anchor.key, others).await,
-            outcome => outcome,
-        }
-    }
-
-    /// The same, for a coordinator that knows that no commit can take effect. Its other keys need not wait for the anchor's boxes.
+    /// Like [`Errand::conclude`], for a coordinator that knows that no commit can take effect. Its other keys need not wait
+    /// for the anchor's boxes.
     async fn give_up(self, id: TransactionId, anchor: Bytes, others: Vec<Place>) -> Result<(), Error> {
         let discards = self.tidy_up(id, Decision::Absent, anchor.clone().into(), &others);
         let (aborted, discarded) = futures::future::join(self.decision(id, &anchor, true), discards).await;

@@ -208,6 +208,10 @@ impl<'a> Posting<'a> {
         host.timeout(deadline.saturating_sub(host.now()), select(pin!(self.watch(&alarm)), pin!(inquiry)))
             .await;
         self.shared.outbox.slowness.update(|last| (last * 7 / 8).max(host.now() - self.sent_at));
+        if self.fates.iter().any(|fate| fate.get().is_none()) {
+            let waited = host.now() - self.sent_at;
+            tracing::debug!(target: "failed_call", ?waited, "a post is not settled by its deadline");
+        }
         self.fates.iter().map(|it| it.get().unwrap_or(Some(Err(Error::Unknown)))).collect()
     }
 
@@ -302,7 +306,10 @@ impl<'a> Posting<'a> {
                 // A reply may yet tell.
                 Ok(Standing::Unknown) => {
                     shared.host().sleep(shared.context().patience() * 2).await;
-                    fate.set(fate.get().or(Some(Some(Err(Error::Unknown)))));
+                    if fate.get().is_none() {
+                        tracing::debug!(target: "failed_call", "a post's receipt is gone, and no reply came");
+                        fate.set(Some(Some(Err(Error::Unknown))));
+                    }
                 }
                 Err(TO_BE_POSTED) => return,
                 Ok(Standing::Early | Standing::Due) => {}

@@ -28,10 +28,10 @@ pub async fn write(
 ) -> Result<Outcome, Error> {
     // A post may be applied for a while after its caller has given up. An increment then replaces no newer value.
     let is_add = matches!(order, Order::Add { .. });
-    let may_post = (terms.recall.is_none() || is_add) && !replica::trial(0) && (is_add || !replica::trial(2));
+    let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
     // Other writes may need no post after a look.
-    let mut races = !is_add || !may_post || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
+    let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
     loop {
         if races {
             let origin = match order {

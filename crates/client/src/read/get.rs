@@ -54,7 +54,6 @@ pub async fn get(shared: &Shared, key: &[u8], deadline: Time, share: bool) -> Re
         }
         slots = flat.slots().copied();
     }
-    shared.context().stats().z_get_steps += 1;
     go_on_in_steps(shared, key, deadline, era, slots).await
 }
 

@@ -5,7 +5,7 @@
 //! buckets, so the estimate moves only when the keys do.
 //!
 //! Only a key's name tells its database, and that costs a read of its value. So it reads the names of the first few keys, and
-//! goes on doing so only if some of those are not of database 0.
+//! goes on doing so only if some of those are not of database 0, or if the keys are so few that it may count them all.
 
 use std::rc::Rc;
 
@@ -23,6 +23,8 @@ use crate::shared::Shared;
 const SAMPLE_KEYS: u64 = 4096;
 /// A database that has none of so many keys probably has less than that 2%.
 const NAMED_KEYS: u64 = 256;
+/// If there seem to be more, it will hardly come to the last.
+const FEW_KEYS: f64 = 1.25 * SAMPLE_KEYS as f64;
 const BUCKETS_PER_PAGE: usize = 256;
 
 /// How many keys have not expired.
@@ -55,7 +57,9 @@ pub async fn take(shared: &Rc<Shared>, share: Share, deadline: Time) -> Result<C
     'counting: for (is_cut, partition, slots) in parts {
         let (mut at, slots_before) = (Position::start_of(partition), slots_counted);
         loop {
-            let needs_names = is_cut || sample.keys < NAMED_KEYS || sample.databases[0][0] < sample.keys;
+            let are_few = sample.keys as f64 * share.slots().len() as f64 <= FEW_KEYS * slots_counted;
+            let needs_names =
+                is_cut || are_few || sample.keys < NAMED_KEYS || sample.databases[0][0] < sample.keys;
             let (next, counted) = match page(shared, needs_names.then_some(share), at, deadline).await {
                 Ok(page) => page,
                 Err(error) if slots_counted == 0.0 || error == Error::ClocksDisagree => return Err(error),

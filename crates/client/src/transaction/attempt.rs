@@ -456,7 +456,7 @@ impl Coordinator {
     }
 
     /// Starts a task that removes all that an attempt has left. It has a timeout of its own.
-    pub(super) fn tidy_up(&self, &Attempt { id, ref staged, .. }: &Attempt, fate: Fate) {
+    pub(super) fn tidy_up(&self, &Attempt { id, ref staged, ref decision_note, .. }: &Attempt, fate: Fate) {
         let (shared, timeline, is_spread) = (self.shared.clone(), self.timeline.get(), self.is_spread());
         let place = |(tag, changes): (&Tag, &Option<Arc<[KeyChange]>>)| {
             let staged =
@@ -464,7 +464,8 @@ impl Coordinator {
             Some(Place { staged, ..tag.place() })
         };
         let others = self.tags.iter().zip(&*staged.borrow()).skip(1).filter_map(place).collect();
-        let (anchor, deadline) = (self.tags[0].place(), shared.host().now() + shared.timeout);
+        let anchor = (self.tags[0].place(), decision_note.clone());
+        let deadline = shared.host().now() + shared.timeout;
         self.shared.spawn_awaited(async move {
             let errand = Errand::new(&shared, deadline).spread(is_spread);
             _ = errand.follow((id, timeline), fate, anchor, others).await;

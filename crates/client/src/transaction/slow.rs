@@ -100,10 +100,14 @@ impl Coordinator {
         if self.progress.was_held_up.get() && known.is_some_and(|[one, other]| one.min(other) > time_left) {
             return Err(Error::Unavailable);
         }
-        let thought = host.timeout(time_left, think).await.ok_or(Error::Unavailable)?;
-        let length = host.now() - began;
+        let thought = host.timeout(time_left, think).await;
+        let mut length = host.now() - began;
+        if thought.is_none() {
+            // It needs longer, by an unknown amount. Otherwise a server whose turns come late would never learn.
+            length = (length * 2).min(self.deadline.saturating_sub(self.began) / 2);
+        }
         self.shared.think_lengths.set((anchor, [known.map_or(length, |[_, last]| last), length]));
-        Ok(thought)
+        thought.ok_or(Error::Unavailable)
     }
 
     /// Goes on until the attempt is in vain. [`Error::Unknown`] means that it has been aborted.

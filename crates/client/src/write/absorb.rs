@@ -123,8 +123,10 @@ fn note_ceiling(step: &Step, batch: &Batch) {
     batch.iter().for_each(|call| call.ceiling.set(call.ceiling.get().or(ceiling)));
 }
 
+/// A put that has been posted is never absorbed. Whoever has read its letter could still apply it, after its call had ended.
 fn absorbs(other: &Summary, call: &Call) -> bool {
     call.needs == Needs::Nothing
+        && call.posted.is_none()
         && stands_in(other, call.keys[0].1, call.ceiling.get(), call.recall.is_some())
 }
 

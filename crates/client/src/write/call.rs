@@ -226,7 +226,13 @@ impl Call {
 
     /// Once a swap has been sent, a refusal would be a lie.
     pub fn fail(&self, error: Error) {
-        self.end(Err(if self.sent.get() { Error::Unknown } else { error }));
+        let error = if self.sent.get() { Error::Unknown } else { error };
+        // The callers of the others wait for a post, or are elsewhere.
+        if self.is_open() && self.posted.is_none() && matches!(error, Error::Unavailable | Error::Unknown) {
+            let (origin, needs, races) = (self.origin, self.needs, self.races.get());
+            tracing::debug!(target: "failed_call", ?error, ?origin, ?needs, races, "a write is given up");
+        }
+        self.end(Err(error));
     }
 
     pub fn time_out(&self) {

@@ -57,7 +57,6 @@ pub async fn once(
             Err(rest) => left = Some(rest),
         }
     }
-    if left.is_some() { shared.context().stats().z_left += 1 } else { shared.context().stats().z_unstarted += 1 }
     let mut call = Call::new(named, terms.needs, terms.origin, change, terms.deadline);
     (call.trail, call.arrived, call.began, call.swap_by) = (trail, arrived, began, swap_by);
     call.recall = terms.recall.cloned();

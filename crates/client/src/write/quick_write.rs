@@ -161,7 +161,6 @@ impl<'a> QuickWrite<'a> {
             (may_post && shared.hot.has_log(shared.context(), bucket), Wait::default());
         known.take_if(|_| has_log);
         for look in 0..LOOKS_MAX {
-            shared.context().stats().z_looks += 1;
             // Where calls are many, a verb for each costs more than a second look for a few.
             let glances =
                 may_post && known.is_none() && (look > 0 || listens || has_log || !shared.is_busy());

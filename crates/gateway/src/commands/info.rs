@@ -16,6 +16,7 @@ use crate::store::session::Session;
 
 /// INFO must answer promptly also while the pool does not. A count that takes longer is for the next INFO.
 const COUNT_WAIT_MAX: Duration = Duration::from_millis(250);
+const COUNT_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 type Section = fn(&Session) -> Vec<String>;
 
@@ -57,6 +58,11 @@ pub async fn with_fresh_key_count(session: &mut Session, words: &[Bytes]) -> Ans
             let _ = done.send(());
         }));
         worker.host.timeout(COUNT_WAIT_MAX, counted).await;
+    }
+    // Before the first count it would say that there are no keys, to a client that asks for nothing else.
+    let is_only_wish = matches!(words, [_, section] if section.eq_ignore_ascii_case(b"keyspace"));
+    while is_only_wish && worker.shared.activity.key_count.is_first_under_way() {
+        worker.host.sleep(COUNT_LOOK_EVERY).await;
     }
     info(session, words)
 }

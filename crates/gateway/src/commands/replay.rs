@@ -5,11 +5,11 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use client::{Expiry, Update, VALUE_BYTES_MAX};
+use client::{Database, Expiry, Update, VALUE_BYTES_MAX};
 use foldhash::HashSet;
 use types::{Order, SortedSet};
 
-use crate::commands::{Action, Keys, Request, hashes, sorted_sets, streams, strings};
+use crate::commands::{Action, Keys, Request, databases, hashes, sorted_sets, streams, strings};
 use crate::draft::{Draft, Fixed};
 use crate::resp::reply::Reply;
 use crate::resp::words::{option_name, parse_integer};
@@ -38,12 +38,13 @@ enum Manner {
 
 impl Write {
     /// The words come back if the pool does not know their keys. A script may have others than it names.
-    pub fn new(words: Vec<Bytes>) -> Result<Write, Vec<Bytes>> {
+    pub fn new(database: Database, words: Vec<Bytes>) -> Result<Write, Vec<Bytes>> {
         let is_write = |request: &Request| {
             matches!(request.command.action, Action::Keyed { keys, writes: true, .. } if keys != Keys::Counted)
                 && request.keys().next().is_some()
         };
         let Some(mut request) = Request::new(words.clone()).ok().filter(is_write) else { return Err(words) };
+        databases::place(&mut request, database);
         let is_repeatable = make_repeatable(&mut request);
         let write = Write(Manner::Repeated(request));
         Ok(if is_repeatable { write } else { Write::copy_of(write.written_keys().cloned().collect()) })
@@ -221,7 +222,7 @@ fn only_a_write_with_one_result_is_repeated_and_of_others_only_the_target_is_cop
         ("EVAL return 1 k", "unknown"),
         ("JSON.SET k . 1", "unknown"),
     ] {
-        let found = match Write::new(sent.split(' ').map(Bytes::from).collect()) {
+        let found = match Write::new(Database::FIRST, sent.split(' ').map(Bytes::from).collect()) {
             Ok(Write(Manner::Repeated(request))) => text(&request.words),
             Ok(Write(Manner::Copied(keys))) => format!("copy {}", text(&keys)),
             Err(_) => "unknown".into(),

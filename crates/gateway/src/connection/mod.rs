@@ -158,9 +158,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             }
             self.follow_close()?;
             self.refuse_stuck_backlog();
-            if self.turn_due_at().is_some_and(|due_at| self.now >= due_at) {
-                self.refuse_rest(TOO_SLOW);
-            }
+            self.refuse_rest_if_late();
             if self.pipeline.is_empty() && self.is_plain_get_next() && self.plain_turn().await? {
                 continue;
             }
@@ -226,6 +224,10 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             };
             self.pipeline.push(request, self.now, came_at, is_overdue);
         }
+        // A turn may take all that the pipeline holds, so these may be the first whose age anybody sees.
+        if was_empty {
+            self.refuse_rest_if_late();
+        }
         if self.pipeline.is_empty()
             && let Some(refused) =
                 self.intake.backlog.pop_refused(self.pipeline.free_places(is_memory_ample) as u64)
@@ -254,6 +256,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     fn turn_due_at(&self) -> Option<Time> {
         self.intake
             .turn_due_at(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
+    }
+
+    fn refuse_rest_if_late(&mut self) {
+        if self.turn_due_at().is_some_and(|due_at| self.now >= due_at) {
+            self.refuse_rest(TOO_SLOW);
+        }
     }
 
     /// Refuses all that has come and has not begun, and what follows until those refusals have had their turn.

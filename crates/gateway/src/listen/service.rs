@@ -47,9 +47,10 @@ impl Service {
         hosts: &[Rc<dyn Host>],
         config: &client::Config,
         order: Order,
+        memory_bytes: usize,
         cluster_port: Option<u16>,
     ) -> Vec<Service> {
-        let thread_memory = ThreadMemory::share(0, hosts.len(), hosts.len());
+        let thread_memory = ThreadMemory::share(memory_bytes, hosts.len(), hosts.len());
         let shared = Shared {
             users: Default::default(),
             functions: Default::default(),

@@ -60,7 +60,7 @@ async fn read(hand: Hand<'_>, job: &Job, output: &Output<'_>) -> Result<()> {
                 let record =
                     Entry { key, expires_at_ms: item.expires_at_ms(), kind: item.kind, value: item.value };
                 let is_partial = record.is_partial();
-                keys += u64::from(record.begins_key());
+                keys += u64::from(record.begins_key() && output.takes(&record.key));
                 written = share.add(record);
                 if is_partial && began.elapsed() > REST_WITHIN_COLLECTIONS_AFTER {
                     job.rest_after(began.elapsed()).await;

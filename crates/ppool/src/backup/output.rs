@@ -44,6 +44,11 @@ impl<'a> Output<'a> {
         Share { output: self, bytes: 0, block: Block::default(), keys: Vec::new(), pieces: Vec::new() }
     }
 
+    /// A snapshot has no place for the pool's settings.
+    pub fn takes(&self, key: &[u8]) -> bool {
+        matches!(self, Output::Own(_)) || Database::of(key).is_some()
+    }
+
     /// Returns who can load the file, unless that is whoever it is meant for.
     pub fn finish(self) -> Result<Option<&'static str>> {
         match self {
@@ -92,7 +97,6 @@ impl Share<'_, '_> {
             Output::Redis(writer) => {
                 let mut writer = writer.lock().expect("a panic aborts");
                 for (entry, value) in self.keys.drain(..) {
-                    // A snapshot has no place for the pool's settings.
                     let Some((database, name)) = Database::of(&entry.key) else { continue };
                     writer.select(database.number().into());
                     writer.add(name, entry.expires_at_ms, &value)?;

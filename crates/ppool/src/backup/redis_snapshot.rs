@@ -15,7 +15,6 @@ use super::file::Entry;
 const STRING_ROOM_BYTES: u64 = 4 * VALUE_BYTES_MAX as u64;
 const COLLECTION_ROOM_BYTES: u64 = 8 << 30;
 
-const NOT_FOLLOWED: &str = "keys of databases other than 0";
 const OTHER_DATABASES: &str = "keys of databases above 15";
 const LARGE_STRINGS: &str = "strings larger than 1 MiB";
 const LARGE_COLLECTIONS: &str =
@@ -29,17 +28,11 @@ pub fn reader<R: Read>(input: R) -> Result<rdb::Reader<R>> {
     Ok(rdb::Reader::new(input, COLLECTION_ROOM_BYTES)?.with_strings_of(STRING_ROOM_BYTES))
 }
 
-/// If it is `for_follow`, it takes only the keys that are stored under their names.
-pub fn entries(
-    input: impl Read,
-    for_follow: bool,
-    leave: Leave,
-) -> Result<impl Iterator<Item = Result<Entry>>> {
+pub fn entries(input: impl Read, leave: Leave) -> Result<impl Iterator<Item = Result<Entry>>> {
     let mut reader = reader(input)?;
     Ok(std::iter::from_fn(move || reader.next_key().transpose()).flat_map(move |key| match key {
         Ok(rdb::Key { database, name, expires_at_ms, value }) => {
             let records = match Database::new(database).map(|database| database.key(&name)) {
-                key if for_follow && key.as_deref() != Some(&name) => Err(NOT_FOLLOWED),
                 Some(key) => records(&key, expires_at_ms, value),
                 None => Err(OTHER_DATABASES),
             };
@@ -100,7 +93,7 @@ fn a_hash_of_the_smallest_fields_is_taken_up_to_the_size_of_a_value_and_beyond()
         let pairs = Vec::from_iter((0..count).flat_map(pair));
         let file = [&b"REDIS0011\x04\x01h\x80"[..], &(count as u32).to_be_bytes(), &pairs, b"\xff", &[0; 8]]
             .concat();
-        let records = entries(&file[..], false, &|_, kind| panic!("{kind}")).unwrap();
+        let records = entries(&file[..], &|_, kind| panic!("{kind}")).unwrap();
         let mut root =
             client::internal::root_of(&Vec::from_iter(records.map(|it| it.unwrap().value))).unwrap();
         let value = Value::of(Collection::in_memory(&mut root), &mut None).unwrap();

@@ -26,8 +26,6 @@ pub struct Source {
     pub has_large_collections: bool,
     /// A key that has expired deletes the pool's key of that name.
     pub replaces_with_expired: bool,
-    /// `follow` copies only database 0.
-    pub is_for_follow: bool,
 }
 
 impl Source {
@@ -64,7 +62,6 @@ impl Source {
             is_from_redis: false,
             has_large_collections: false,
             replaces_with_expired: false,
-            is_for_follow: false,
         }
     }
 
@@ -105,7 +102,7 @@ impl Source {
         let input = BufReader::with_capacity(256 << 10, file);
         let is_chosen = |entry: &Result<Entry>| entry.as_ref().map_or(true, |it| self.choice.has(&it.key));
         let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
-            true => Box::new(redis_snapshot::entries(input, self.is_for_follow, leave)?.filter(is_chosen)),
+            true => Box::new(redis_snapshot::entries(input, leave)?.filter(is_chosen)),
             false => Box::new(file::entries(input)?.filter(is_chosen)),
         };
         Ok(entries)

@@ -131,8 +131,8 @@ pub fn name_unfit_keys(source: &mut Source, may_leave_out: bool) -> Result<u64> 
     let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
     ensure!(
         counts.is_empty() || may_leave_out,
-        "a pool cannot hold the keys named above ({}), so nothing was imported; change them in Redis and make \
-         another snapshot, or import the others with --leave-out-unfit",
+        "a pool cannot hold the keys named above ({}), so nothing was imported; change them in Redis and copy \
+         anew, or take the others with --leave-out-unfit",
         counts.join("; ")
     );
     counts.iter().try_for_each(|count| say!("leaving out {count}"))?;

@@ -17,7 +17,7 @@ pub struct FollowArgs {
     // comparison. See journal/moving-in-from-anywhere.md.
     #[arg(long)]
     pub(super) without_psync: bool,
-    /// Go on without the keys that a pool cannot hold, such as those of other databases
+    /// Go on without the keys that a pool cannot hold, such as strings larger than 1 MiB
     #[arg(long)]
     pub(super) leave_out_unfit: bool,
     /// Take over a pool that has keys of its own, or whose move has ended. Those that the source lacks are deleted

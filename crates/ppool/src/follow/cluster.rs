@@ -6,8 +6,9 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use client::{Database, HashSlot};
+use client::HashSlot;
 
+use super::names::place_of;
 use super::wire::{nonsense, number};
 
 pub const RESHARDED: &str =
@@ -88,7 +89,7 @@ pub fn shards(table: &str, address: &str) -> io::Result<Vec<Arc<Shard>>> {
 impl Shard {
     /// Whether one of the pool's keys is this shard's to write.
     pub fn has(&self, key: &[u8]) -> bool {
-        self.slots[HashSlot::of(Database::of(key).map_or(key, |(_, name)| name)).index()]
+        self.slots[HashSlot::of(place_of(key).1).index()]
     }
 
     /// Fails unless the node that has given this answer to `CLUSTER NODES` is the primary of just these slots.

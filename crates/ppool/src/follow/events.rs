@@ -11,14 +11,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use client::Database;
 
 use super::primary::Primary;
 use super::source::{Connection, Source, is_lasting};
-use super::wire::{Reply, nonsense, put_command};
+use super::wire::{Reply, nonsense, number, put_command};
 
 /// A source may have been told to send either kind.
-const BY_KEY: &str = "__keyspace@0__:";
-const BY_EVENT: &str = "__keyevent@0__:";
+const BY_KEY: &str = "__keyspace@";
+const BY_EVENT: &str = "__keyevent@";
 /// The source makes these by itself.
 const OF_TIME: [&[u8]; 2] = [b"expired", b"hexpired"];
 const PING_EVERY: Duration = Duration::from_millis(100);
@@ -92,13 +93,8 @@ impl Events {
             let mut heard = self.heard();
             match &words[..] {
                 [_, _, Reply::Bulk(channel), Reply::Bulk(message)] => {
-                    let rest = channel.get(BY_KEY.len()..).ok_or_else(nonsense)?;
-                    let (key, event) = if channel.starts_with(BY_KEY.as_bytes()) {
-                        (rest, &message[..])
-                    } else {
-                        (&message[..], rest)
-                    };
-                    heard.keys.insert(Bytes::copy_from_slice(key));
+                    let Some((key, event)) = event_in(channel, message) else { continue };
+                    heard.keys.insert(key);
                     if !OF_TIME.contains(&event) {
                         heard.written_at = Some(Instant::now());
                     }
@@ -111,4 +107,14 @@ impl Events {
             }
         }
     }
+}
+
+/// Its key and its name, unless it is of a database that a pool lacks.
+fn event_in<'a>(channel: &'a [u8], message: &'a [u8]) -> Option<(Bytes, &'a [u8])> {
+    let rest = channel.get(BY_KEY.len()..)?;
+    let (digits, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'_')?);
+    let (database, rest) = (Database::new(number(digits).ok()?)?, rest.strip_prefix(b"__:")?);
+    let (name, event) =
+        if channel.starts_with(BY_KEY.as_bytes()) { (rest, message) } else { (message, rest) };
+    Some((database.key(name), event))
 }

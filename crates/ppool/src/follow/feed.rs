@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io::{self, BufReader, Seek, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -17,9 +17,10 @@ use bytes::Bytes;
 use super::acknowledge::Acknowledger;
 use super::cluster::RESHARDED;
 use super::mark::ENDED;
+use super::names::Databases;
 use super::source::{Bookmark, Connection, Position, Source, is_lasting};
 use super::units::{Gathered, Gatherer, Unit};
-use super::wire::{Reply, nonsense, number};
+use super::wire::{Reply, nonsense, number, put_command};
 
 /// The bytes of commands that may wait here. Further ones wait at the source, which may lose patience.
 const WAITING_BYTES_MAX: u64 = 256 << 20;
@@ -32,8 +33,8 @@ pub enum Event {
     /// The link is back with nothing lost, and the history has this name.
     Resumed(String),
     Unit(Unit),
-    /// All keys are deleted, as part of the next unit.
-    Flush,
+    /// Their keys are deleted, as part of the next unit.
+    Flush(Databases),
     /// Nothing more will come.
     Failure(anyhow::Error),
 }
@@ -164,14 +165,14 @@ impl Link {
             if replaces_all {
                 ensure!(self.takes_snapshots, ENDED);
                 self.received = None;
-                bail!(io::Error::other("it has swapped database 0 for another"));
+                bail!(io::Error::other("it has swapped two databases"));
             }
             let (bytes, database) = (std::mem::take(&mut wire.read_bytes), gatherer.database);
             let received = self.received.as_mut().expect("it has attached");
             (received.position.offset, received.database) = (received.position.offset + bytes, database);
             self.gauges.waiting_bytes.fetch_add(bytes, Relaxed);
-            if flushes {
-                self.send(Event::Flush);
+            if flushes != Databases::NONE {
+                self.send(Event::Flush(flushes));
             }
             self.send(Event::Unit(Unit { writes, bytes, database, came_at: Instant::now() }));
             while self.gauges.waiting_bytes.load(Relaxed) > WAITING_BYTES_MAX {
@@ -204,7 +205,10 @@ impl Link {
         connection.state()?;
         connection.takes(&[b"REPLCONF", b"capa", b"eof", b"capa", b"psync2"])?;
         // Otherwise Valkey writes an old format, and gives up at a value that does not fit it.
-        connection.takes(&[b"REPLCONF", b"version", b"9.2.0"])?;
+        let heeds_versions = connection.takes(&[b"REPLCONF", b"version", b"9.2.0"])?;
+        let steps_back = heeds_versions
+            && self.source.shard.is_some()
+            && connection.takes(&[b"CLIENT", b"REPLY", b"ON"])?;
         let (history, next) = match self.received.as_ref().map(|it| &it.position) {
             Some(Position { history, offset }) => (history.clone(), (offset + 1).to_string()),
             None => ("?".into(), "-1".into()),
@@ -222,6 +226,9 @@ impl Link {
         let Reply::Line(answer) = answer? else {
             return Err(nonsense().into());
         };
+        if steps_back {
+            step_back(connection)?;
+        }
         let (bookmark, event) = match (&Vec::from_iter(answer.split(' '))[..], self.received.clone()) {
             (&["CONTINUE", history], Some(mut bookmark)) => {
                 bookmark.position.history = history.into();
@@ -241,6 +248,16 @@ impl Link {
         self.gauges.is_downloading.store(false, Relaxed);
         Ok(self.received.insert(bookmark).database)
     }
+}
+
+/// For a link whose snapshot's format is settled. Valkey fails a resharding unless each replica of version 8 or later confirms
+/// its steps in time, which this one cannot while it loads or ends.
+fn step_back(connection: &Connection) -> io::Result<()> {
+    let mut request = Vec::new();
+    // An answer on this link would make the source close it.
+    put_command(&mut request, &[b"CLIENT", b"REPLY", b"SKIP"]);
+    put_command(&mut request, &[b"REPLCONF", b"version", b"7.2.0"]);
+    connection.stream().write_all(&request)
 }
 
 /// Returns a snapshot, and the database of the writes that follow it.

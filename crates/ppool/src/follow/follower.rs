@@ -130,9 +130,9 @@ impl<'a> Follower<'a> {
         match self.feed.next(LOOK_EVERY) {
             None => {}
             Some(Event::Unit(first)) => self.apply(first)?,
-            Some(Event::Flush) => {
+            Some(Event::Flush(databases)) => {
                 self.written_until = self.offset() + 1;
-                self.mirror.flush()?;
+                self.mirror.flush(databases)?;
             }
             Some(Event::Snapshot(bookmark, file)) => {
                 self.load(bookmark, file)?;

@@ -57,7 +57,8 @@ fn units_that_share_a_key_stay_together_and_in_order() {
     let commands =
         ["SET a 1", "SET b 1", "SET c 1", "SET d 1", "RENAME d b", "INCR c", "RENAME b a", "INCR d"];
     let units = (0..).zip(commands).map(|(bytes, command)| {
-        let write = gateway::replay::Write::new(command.split(' ').map(Bytes::from).collect());
+        let write =
+            gateway::replay::Write::new(Default::default(), command.split(' ').map(Bytes::from).collect());
         Unit { bytes, ..Unit::of(Vec::from_iter(write)) }
     });
     let lists = unrelated(units.collect()).map(|list| Vec::from_iter(list.iter().map(|unit| unit.bytes)));

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::cluster::Shard;
 use super::group::{Group, unrelated};
 use super::mark::Start;
+use super::names::{Databases, place_of};
 use super::snapshot::{Snapshot, delete_unless};
 use super::source::Dump;
 use super::standings::{Standing, Standings};
@@ -74,19 +75,20 @@ impl<'a> Mirror<'a> {
         Ok(())
     }
 
-    pub fn flush(&mut self) -> Result<()> {
-        self.standings.note_flush();
+    pub fn flush(&mut self, databases: Databases) -> Result<()> {
+        self.standings.note_flush(databases);
         let shard = self.shard.clone();
         self.unfenced_on_one_thread(async move |server| {
-            delete_unless(&server, shard.as_deref(), |_| false).await
+            delete_unless(&server, shard.as_deref(), |key| !databases.hold(key)).await
         })
     }
 
     /// Stale keys that one transaction of the source can dump.
     pub fn keys_to_fetch(&self) -> Vec<Bytes> {
         let mut keys = self.standings.keys_to_fetch();
-        let slot = self.shard.as_ref().and(self.standings.oldest_stale()).map(|key| HashSlot::of(key));
-        keys.retain(|key| slot.is_none_or(|slot| HashSlot::of(key) == slot));
+        let slot_of = |key: &Bytes| HashSlot::of(place_of(key).1);
+        let slot = self.shard.as_ref().and(self.standings.oldest_stale()).map(slot_of);
+        keys.retain(|key| slot.is_none_or(|slot| slot_of(key) == slot));
         keys
     }
 
@@ -146,7 +148,7 @@ impl<'a> Mirror<'a> {
 
     /// For a follower that repeats no writes, and so needs no standings.
     pub fn store(&mut self, dumps: Vec<Dump>) -> Result<()> {
-        self.standings.note_flush();
+        self.standings.note_flush(Databases::ALL);
         if dumps.is_empty() { Ok(()) } else { self.store_all(dumps).map(drop) }
     }
 

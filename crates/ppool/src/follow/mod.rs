@@ -23,6 +23,7 @@
 //! | `feed`, `units`, `acknowledge` | Act as the source's replica. |
 //! | `scanner`, `events` | Take the place of those, and of `follower`, where the source forbids that. |
 //! | `primary`, `source`, `cluster`, `login`, `tls`, `wire` | Ask it questions. |
+//! | `names` | Says what the source calls a key. |
 
 mod acknowledge;
 mod args;
@@ -36,6 +37,7 @@ mod group;
 mod login;
 mod mark;
 mod mirror;
+mod names;
 mod primary;
 mod repair;
 mod scanner;

@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use client::Server;
 use client::internal::expiry_at_ms;
+use client::{Database, Server};
 use gateway::replay::Write;
 
 use super::group::Group;
 use super::mark::Mark;
+use super::names::{place_of, quoted};
 use super::source::Dump;
 use super::standings::Standing;
 use super::steps;
@@ -55,20 +56,20 @@ pub async fn repair(
 
 pub fn value_in(key: &[u8], payload: &[u8]) -> Result<rdb::Value> {
     let value = rdb::restore(payload, &mut rdb::Room(u64::MAX)).and_then(Result::ok);
-    value.with_context(|| format!("cannot read what DUMP gives for \"{}\"", key.escape_ascii()))
+    value.with_context(|| format!("cannot read what DUMP gives for {}", quoted(key)))
 }
 
 /// For a key of a `kind` that a pool cannot hold.
 pub fn leave_out(key: &[u8], kind: &str, may: bool) -> Result<()> {
-    let name = key.escape_ascii();
-    ensure!(may, "a pool cannot hold \"{name}\" ({kind}); see --leave-out-unfit");
-    say!("cannot take \"{name}\" ({kind})")
+    let name = quoted(key);
+    ensure!(may, "a pool cannot hold {name} ({kind}); see --leave-out-unfit");
+    say!("cannot take {name} ({kind})")
 }
 
 /// For what is too large for RESTORE, or has ended unknown.
 pub async fn import(server: &Server, rest: &Rest) -> Result<()> {
     for (key, records) in rest {
-        let name = || format!("cannot store \"{}\"", key.escape_ascii());
+        let name = || format!("cannot store {}", quoted(key));
         match &records[..] {
             [whole] => backup::store(server, whole, backup::Manner::Replace).await.with_context(name)?,
             pieces => backup::import_large(server, || Ok(pieces.iter().cloned().map(Ok))).await?,
@@ -84,19 +85,24 @@ pub async fn import(server: &Server, rest: &Rest) -> Result<()> {
     Ok(())
 }
 
-fn unit(commands: &[&[Bytes]]) -> Unit {
-    let writes = commands.iter().map(|words| Write::new(words.to_vec()).expect("the pool has this command"));
+fn unit(database: Database, commands: &[&[Bytes]]) -> Unit {
+    let writes =
+        commands.iter().map(|words| Write::new(database, words.to_vec()).expect("the pool has this command"));
     Unit::of(writes.collect())
 }
 
 /// It writes even if the key is absent, for only a write keeps one whose answer was lost from being applied later.
 fn deletion(key: &Bytes) -> Unit {
-    unit(&[&["SET".into(), key.clone(), Bytes::new()], &["DEL".into(), key.clone()]])
+    let (database, name) = place_of(key);
+    unit(
+        database,
+        &[&["SET".into(), key.slice_ref(name), Bytes::new()], &["DEL".into(), key.slice_ref(name)]],
+    )
 }
 
 fn restoration(key: &Bytes, payload: Bytes, expires_at_ms: Option<u64>) -> Unit {
     let deadline = expires_at_ms.unwrap_or(0).to_string().into();
-    let bytes = payload.len() as u64;
-    let words = ["RESTORE".into(), key.clone(), deadline, payload, "REPLACE".into(), "ABSTTL".into()];
-    Unit { bytes, ..unit(&[&words]) }
+    let (bytes, (database, name)) = (payload.len() as u64, place_of(key));
+    let words = ["RESTORE".into(), key.slice_ref(name), deadline, payload, "REPLACE".into(), "ABSTTL".into()];
+    Unit { bytes, ..unit(database, &[&words]) }
 }

@@ -8,13 +8,15 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufWriter};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use client::Database;
 use rdb::{Dialect, Value};
 
 use super::events::Events;
 use super::follower::DUMPED_BYTES_PER_SECOND;
 use super::mirror::Mirror;
+use super::names::{OTHER_DATABASES, place_of};
 use super::primary::Primary;
 use super::repair::{leave_out, value_in};
 use super::source::{Connection, Dump, Source, is_lasting};
@@ -136,9 +138,13 @@ impl<'a> Scanner<'a> {
                     Value::Foreign(kind) | Value::TooLarge(kind) => {
                         leave_out(&dump.key, kind, scanner.leaves_out())?
                     }
-                    value => writer
-                        .add(&dump.key, dump.expires_at_ms, &value)
-                        .context("cannot keep its keys in TMPDIR")?,
+                    value => {
+                        let (database, name) = place_of(&dump.key);
+                        writer.select(database.number().into());
+                        writer
+                            .add(name, dump.expires_at_ms, &value)
+                            .context("cannot keep its keys in TMPDIR")?
+                    }
                 }
                 scanner.copies.insert(dump.key, copy);
             }
@@ -176,37 +182,40 @@ impl<'a> Scanner<'a> {
     /// Hands `take` all keys that one primary has throughout. Returns false if that has failed, or is the primary no more.
     fn walk(&mut self, name: &str, mut take: impl FnMut(&mut Self, Vec<Dump>) -> Result<()>) -> Result<bool> {
         (self.connection, self.walks) = (None, self.walks + 1);
+        let Some(mut databases) = self.databases()? else { return Ok(false) };
         let (mut cursor, mut count) = (Bytes::from("0"), 0);
-        if !self.is_fit()? {
-            return Ok(false);
-        }
-        loop {
+        while let Some(&database) = databases.last() {
             self.mirror.tenure.go_on()?;
             let page = |connection: &mut Connection| {
-                let (next, keys) = connection.scan(&cursor)?;
+                let (next, keys) = connection.scan_in(database, &cursor)?;
                 Ok((next, connection.dump_each(&keys)?))
             };
             let Some((next, dumps)) = self.ask(page)? else { return Ok(false) };
             count += dumps.len();
             take(self, dumps)?;
             self.report(|| tracing::info!("{name}: {count} keys"));
-            if next == "0" {
-                return self.is_fit();
-            }
+            databases.pop_if(|_| next == "0");
             cursor = next;
         }
+        Ok(self.databases()?.is_some())
     }
 
-    /// Whether the server that it asks is still the primary. It fails if that has what the pool would lack.
-    fn is_fit(&mut self) -> Result<bool> {
+    /// Those to walk, if the server that it asks is still the primary. It fails if that has what the pool would lack.
+    fn databases(&mut self) -> Result<Option<Vec<Database>>> {
         let (asked_at_ms, shard) = (self.mirror.unix_ms()?, self.mirror.shard.clone());
-        let Some(state) = self.ask(|it| it.state_as(shard.as_deref()))? else { return Ok(false) };
+        let Some(state) = self.ask(|it| it.state_as(shard.as_deref()))? else { return Ok(None) };
         state.check_clock(asked_at_ms)?;
-        ensure!(
-            !state.has_other_databases || self.leaves_out(),
-            "it has keys outside database 0, and only that is followed; see --leave-out-unfit"
-        );
-        Ok(state.primary.is_none())
+        // A service may leave the databases out of its INFO.
+        let mut databases = vec![Database::FIRST];
+        for &number in state.databases.iter().filter(|&&number| number != 0) {
+            let database = Database::new(number);
+            ensure!(
+                database.is_some() || self.leaves_out(),
+                "it has keys in database {number}, and {OTHER_DATABASES}"
+            );
+            databases.extend(database);
+        }
+        Ok(state.primary.is_none().then_some(databases))
     }
 
     /// Stores those that differ from their copies. Returns how many of them time alone cannot have changed.
@@ -225,12 +234,6 @@ impl<'a> Scanner<'a> {
 
     fn read(&self, dump: &Dump) -> Result<Option<(Value, Copy)>> {
         let Some(payload) = &dump.payload else { return Ok(None) };
-        if !client::Database::is_bare(&dump.key) {
-            bail!(
-                "\"{}\" begins as the pool's keys of other databases do; rename it there",
-                dump.key.escape_ascii()
-            );
-        }
         let (value, hasher) = (value_in(&dump.key, payload)?, &self.hasher);
         // A table gives its elements in another order once it has been resized.
         let hash = match &value {

@@ -6,8 +6,8 @@ use std::io::{BufReader, Seek};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use client::Server;
 use client::internal::Curfew;
+use client::{Database, Server};
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -32,18 +32,16 @@ impl Snapshot {
     /// It changes nothing.
     pub fn survey(args: &FollowArgs, file: File, shard: Option<&Shard>) -> Result<Snapshot> {
         let mut source = Source::of(file.try_clone()?)?;
-        (source.replaces_with_expired, source.is_for_follow) = (true, true);
+        source.replaces_with_expired = true;
         let count = backup::name_unfit_keys(&mut source, args.leave_out_unfit)?;
         let (held, hashers, fleeting) = Default::default();
         let mut snapshot = Snapshot { source, count, held, hashers, fleeting };
         (&file).rewind()?;
         let mut reader = backup::reader(BufReader::new(&file))?;
         while let Some(rdb::Key { database, name, expires_at_ms, value }) = reader.next_key()? {
-            if database != 0 || !client::Database::is_bare(&name) {
-                continue;
-            }
-            ensure!(shard.is_none_or(|shard| shard.has(&name)), RESHARDED);
-            let (key, mut standing) = (Bytes::from(name), Standing::of(&value, expires_at_ms));
+            let Some(key) = Database::new(database).map(|database| database.key(&name)) else { continue };
+            ensure!(shard.is_none_or(|shard| shard.has(&key)), RESHARDED);
+            let mut standing = Standing::of(&value, expires_at_ms);
             match backup::records(&key, expires_at_ms, value) {
                 Ok(records) => snapshot.held.extend(records.first().map(|_| snapshot.digest(&key))),
                 Err(_) => standing = Standing::FLEETING,

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::Database;
 use replica::ClockConfig;
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
 
 use super::cluster::{self, Shard};
+use super::names::place_of;
 use super::tls::Tls;
 use super::wire::{Reply, Wire, nonsense, number, put_command};
 
@@ -73,7 +75,8 @@ pub struct State {
     pub is_shutting_down: bool,
     pub unix_ms: Option<u64>,
     pub is_in_cluster: bool,
-    pub has_other_databases: bool,
+    /// Those that have keys.
+    pub databases: Vec<u64>,
 }
 
 impl State {
@@ -236,6 +239,17 @@ impl Connection {
         Ok((next, self.words_in(keys)?))
     }
 
+    /// The same in any database, with the keys as a pool stores them. It begins and ends in database 0.
+    pub fn scan_in(&mut self, database: Database, cursor: &[u8]) -> io::Result<(Bytes, Vec<Bytes>)> {
+        let select = |connection: &mut Connection, number: u8| match database {
+            Database::FIRST => Ok(()),
+            _ => connection.call(&[b"SELECT", number.to_string().as_bytes()]).map(drop),
+        };
+        select(self, database.number())?;
+        let (next, names) = self.scan(cursor)?;
+        select(self, 0).map(|()| (next, names.iter().map(|name| database.key(name)).collect()))
+    }
+
     fn words_in(&mut self, array: Reply) -> io::Result<Vec<Bytes>> {
         let Reply::Array(count) = array else { return Err(nonsense()) };
         (0..count)
@@ -245,7 +259,7 @@ impl Connection {
 
     /// What these keys held in one state. In a cluster they must share their hash slot.
     pub fn dump(&mut self, keys: &[Bytes]) -> io::Result<(State, Vec<Dump>)> {
-        let tells_deadlines = self.takes(&[b"PEXPIRETIME", &keys[0]])?;
+        let tells_deadlines = self.takes(&[b"PEXPIRETIME", place_of(&keys[0]).1])?;
         let mut request = Vec::new();
         put_command(&mut request, &[b"MULTI"]);
         put_command(&mut request, &[b"INFO", b"replication"]);
@@ -259,15 +273,18 @@ impl Connection {
     /// What each of these keys held at some time. One that is being written may come with the deadline of its next value.
     pub fn dump_each(&mut self, keys: &[Bytes]) -> io::Result<Vec<Dump>> {
         let Some(first) = keys.first() else { return Ok(Vec::new()) };
-        let (tells_deadlines, mut request) = (self.takes(&[b"PEXPIRETIME", first])?, Vec::new());
+        let (tells_deadlines, mut request) = (self.takes(&[b"PEXPIRETIME", place_of(first).1])?, Vec::new());
         ask_for_dumps(&mut request, keys, tells_deadlines);
         self.stream().write_all(&request)?;
         self.read_dumps(keys, tells_deadlines)
     }
 
     fn read_dumps(&mut self, keys: &[Bytes], tells_deadlines: bool) -> io::Result<Vec<Dump>> {
-        let mut dumps = Vec::new();
+        let (mut dumps, mut selected) = (Vec::new(), Database::FIRST);
         for key in keys.iter().cloned() {
+            if std::mem::replace(&mut selected, place_of(&key).0) != selected {
+                self.reply()?;
+            }
             let payload = if let Reply::Bulk(payload) = self.reply()? { Some(payload) } else { None };
             let Reply::Line(time) = self.reply()? else { return Err(nonsense()) };
             dumps.push(Dump {
@@ -275,6 +292,9 @@ impl Connection {
                 payload: payload.filter(|_| time != "-2"),
                 expires_at_ms: time.parse().ok(),
             });
+        }
+        if selected != Database::FIRST {
+            self.reply()?;
         }
         let (_, Reply::Bulk(seconds), Reply::Bulk(micros)) = (self.reply()?, self.reply()?, self.reply()?)
         else {
@@ -288,11 +308,20 @@ impl Connection {
     }
 }
 
+/// It begins and ends in database 0. A source that has no other keys gets no SELECT, which it may forbid.
 fn ask_for_dumps(request: &mut Vec<u8>, keys: &[Bytes], tells_deadlines: bool) {
-    for key in keys {
-        put_command(request, &[b"DUMP", key]);
-        put_command(request, &[if tells_deadlines { b"PEXPIRETIME" } else { b"PTTL" }, key]);
+    let mut selected = Database::FIRST;
+    let mut select = |request: &mut Vec<u8>, database: Database| {
+        if std::mem::replace(&mut selected, database) != database {
+            put_command(request, &[b"SELECT", database.number().to_string().as_bytes()]);
+        }
+    };
+    for (database, name) in keys.iter().map(|key| place_of(key)) {
+        select(request, database);
+        put_command(request, &[b"DUMP", name]);
+        put_command(request, &[if tells_deadlines { b"PEXPIRETIME" } else { b"PTTL" }, name]);
     }
+    select(request, Database::FIRST);
     put_command(request, &[b"TIME"]);
 }
 
@@ -324,7 +353,9 @@ fn state_in(info: Reply) -> io::Result<State> {
         is_shutting_down: field("shutdown_in_milliseconds").is_some(),
         unix_ms: field("server_time_usec").map(number).transpose()?.map(|micros| micros / 1000),
         is_in_cluster: field("cluster_enabled") == Some("1"),
-        has_other_databases: fields()
-            .any(|(name, value)| name.starts_with("db") && name != "db0" && value.starts_with("keys=")),
+        databases: fields()
+            .filter(|(_, value)| value.starts_with("keys="))
+            .filter_map(|(name, _)| name.strip_prefix("db")?.parse().ok())
+            .collect(),
     })
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 
+use super::names::Databases;
 use super::units::Unit;
 
 /// The source does nothing else while it dumps keys.
@@ -61,8 +62,8 @@ impl Standings {
         self.note(stale, 0);
     }
 
-    pub fn note_flush(&mut self) {
-        self.fleeting.clear();
+    pub fn note_flush(&mut self, databases: Databases) {
+        self.fleeting.retain(|key, _| !databases.hold(key));
     }
 
     pub fn of(&self, key: &Bytes) -> Standing {

@@ -6,8 +6,10 @@ use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use client::Database;
 use gateway::replay::Write;
 
+use super::names::{Databases, OTHER_DATABASES};
 use super::wire::number;
 
 pub struct Unit {
@@ -36,16 +38,17 @@ impl Unit {
 
 #[derive(Default)]
 pub struct Gathered {
-    /// All keys are deleted before the writes.
-    pub flushes: bool,
+    /// Their keys are deleted before the writes.
+    pub flushes: Databases,
     /// Only a new snapshot can tell what it has done.
     pub replaces_all: bool,
+    /// Each keeps within one database.
     pub writes: Vec<Write>,
 }
 
 pub struct Gatherer {
     pub database: u64,
-    /// Writes to other databases are passed over.
+    /// Writes to databases that a pool lacks are passed over.
     leaves_out: bool,
     is_in_transaction: bool,
     gathered: Gathered,
@@ -78,52 +81,62 @@ impl Gatherer {
             (b"EXEC", _) => self.is_in_transaction = false,
             (b"SELECT", [database]) => self.database = number(database)?,
             (b"PING" | b"REPLCONF" | b"PUBLISH" | b"SPUBLISH" | b"SCRIPT" | b"FUNCTION", _) => {}
+            // A step of a resharding, which the watch of the slots deals with.
+            (b"CLUSTER", _) => {}
             // It changes only the count that Redis keeps in the value to save time.
             (b"PFCOUNT", _) => {}
-            (b"FLUSHDB", _) if self.database != 0 => {}
-            (b"FLUSHALL" | b"FLUSHDB", _) => {
-                (self.gathered.flushes, self.gathered.writes) = (true, Vec::new())
+            (b"FLUSHALL", _) => self.gathered.flush(Databases::ALL),
+            (b"FLUSHDB", _) => {
+                self.gathered.flush(Database::new(self.database).map_or(Databases::NONE, Databases::only))
             }
             (b"SWAPDB", [one, other]) => {
-                self.gathered.replaces_all |= (number(one)? == 0) != (number(other)? == 0)
+                let (one, other) = (number(one)?, number(other)?);
+                self.gathered.replaces_all |= Database::new(one) != Database::new(other)
             }
             (b"EVAL" | b"EVALSHA", _) => {
                 bail!("it passes a script on, and not its writes; set `lua-replicate-commands yes`")
             }
             (b"MOVE", [key, database, ..]) => {
-                let database = number(database)?;
-                self.check_database(&name, database)?;
-                if self.database == 0 || database == 0 {
-                    self.gathered.writes.push(Write::copy_of(vec![key.clone()]));
-                }
+                self.copy(&name, number(database)?, key)?;
+                self.copy(&name, self.database, key)?;
             }
             (b"COPY", [_, target, options @ ..])
-                if target_database(options)?.is_some_and(|it| it != self.database) =>
+                if let Some(database) = target_database(options)?.filter(|&it| it != self.database) =>
             {
-                let database = target_database(options)?.expect("it was just found");
-                self.check_database(&name, database)?;
-                self.gathered.writes.extend((database == 0).then(|| Write::copy_of(vec![target.clone()])));
+                self.copy(&name, database, target)?
             }
-            _ if self.database != 0 => self.check_database(&name, self.database)?,
-            _ => self
-                .gathered
-                .writes
-                .push(Write::new(words).or_else(|words| keys_of(&words).map(Write::copy_of))?),
+            _ if let Some(database) = self.followed(&name, self.database)? => {
+                let copy_of =
+                    |names: Vec<Bytes>| Write::copy_of(names.iter().map(|it| database.key(it)).collect());
+                let write = Write::new(database, words).or_else(|words| keys_of(&words).map(copy_of))?;
+                self.gathered.writes.push(write);
+            }
+            _ => {}
         }
-        let is_bare = |write: &Write| write.keys().all(|key| client::Database::is_bare(key));
-        ensure!(
-            self.gathered.writes.last().is_none_or(is_bare),
-            "it has written a key that begins as the pool's keys of other databases do; rename that key there"
-        );
         Ok((!self.is_in_transaction).then(|| std::mem::take(&mut self.gathered)))
     }
 
-    fn check_database(&self, command: &[u8], database: u64) -> Result<()> {
+    fn copy(&mut self, command: &[u8], database: u64, name: &[u8]) -> Result<()> {
+        let key = self.followed(command, database)?.map(|database| database.key(name));
+        self.gathered.writes.extend(key.map(|key| Write::copy_of(vec![key])));
+        Ok(())
+    }
+
+    /// `None` if a write there is passed over.
+    fn followed(&self, command: &[u8], number: u64) -> Result<Option<Database>> {
+        let database = Database::new(number);
         ensure!(
-            database == 0 || self.leaves_out,
-            "it has run {} in database {database}, and only database 0 is followed; see --leave-out-unfit",
+            database.is_some() || self.leaves_out,
+            "it has run {} in database {number}, and {OTHER_DATABASES}",
             command.escape_ascii()
         );
-        Ok(())
+        Ok(database)
+    }
+}
+
+impl Gathered {
+    fn flush(&mut self, databases: Databases) {
+        self.flushes = self.flushes.with(databases);
+        self.writes.retain(|write| !write.keys().any(|key| databases.hold(key)));
     }
 }

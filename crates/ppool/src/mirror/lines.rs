@@ -12,7 +12,7 @@ fn word(bytes: &[u8]) -> Value {
     str::from_utf8(bytes).map_or_else(|_| json!({ "hex": hex::encode(bytes) }), Value::from)
 }
 
-pub fn print(spool: Spool, moment: Moment, is_first: bool) -> Result<()> {
+pub fn print(mut spool: Spool, moment: Moment, is_first: bool) -> Result<()> {
     let mut out = BufWriter::with_capacity(256 << 10, std::io::stdout().lock());
     let mut print = |line: Value| writeln!(out, "{line}").context("cannot write to the standard output");
     if is_first {

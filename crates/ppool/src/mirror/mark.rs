@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,9 @@ pub struct Mark {
     pub instant: Option<String>,
     /// The parts of a difference that are stored, and not yet applied.
     pub parts: Range<u64>,
+    /// How many commands of the first of those have been applied.
+    #[serde(default)]
+    pub commands_done: usize,
     /// The time of that difference, once all its parts have been stored.
     pub next_instant: Option<String>,
 }
@@ -58,6 +61,18 @@ enum Outcome {
     Overtaken,
     /// The transaction has run, but for a command with this error.
     Torn(String),
+    TooLarge(String),
+}
+
+/// A transaction has passed one of a pool's limits, and has changed nothing. Those count what the keys hold there too, so a
+/// transaction's own size does not tell.
+#[derive(Debug)]
+pub struct TooLarge(String);
+
+impl std::fmt::Display for TooLarge {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.0)
+    }
 }
 
 impl<'a> Session<'a> {
@@ -135,12 +150,12 @@ impl<'a> Session<'a> {
         match self.patiently(attempt)? {
             Outcome::Done => self.mark = next,
             Outcome::Overtaken => return Ok(false),
+            Outcome::TooLarge(error) => bail!(TooLarge(format!("cannot write to {self}: {error}"))),
             Outcome::Torn(error) => {
                 self.mark = next.clone();
-                self.try_commit(
-                    &Batch::default(),
-                    next.map(|mark| Mark { instant: None, next_instant: None, ..mark }),
-                )?;
+                let mixed = next.map(|mark| Mark { instant: None, next_instant: None, ..mark });
+                // Whatever stops this, the caller must not send its commands again.
+                self.try_commit(&Batch::default(), mixed).map_err(|error| anyhow!("{error:#}"))?;
                 bail!("{self} has refused one command of a difference, so it is of no one instant: {error}");
             }
         }
@@ -209,6 +224,7 @@ fn execute(connection: &mut Connection, request: &[u8], count: usize) -> io::Res
     }
     let (mut left, mut outcome) = match connection.0.reply()? {
         Reply::Array(count) => (count, Outcome::Done),
+        Reply::Error(text) if text.starts_with("ERR ") => return Ok(Outcome::TooLarge(text)),
         Reply::Error(text) => return Err(refusal(&text)),
         _ => return Err(io::Error::other("its mark was touched")),
     };

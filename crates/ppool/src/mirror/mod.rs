@@ -65,7 +65,7 @@ pub struct PromoteArgs {
     target: String,
     #[command(flatten)]
     login: Login,
-    /// Promote it though a full copy was cut short, so that it has keys of different times and may lack some
+    /// Promote it though a full copy was cut short, or a difference cannot be completed, so that it has keys of different times and may lack some
     #[arg(long)]
     accept_loss: bool,
 }

@@ -98,7 +98,7 @@ impl Shadow {
                     page.buckets
                         .iter()
                         .flat_map(|it| &it.items)
-                        .filter(|(_, it)| it.kind != ValueKind::HIDDEN)
+                        .filter(|(key, it)| it.kind != ValueKind::HIDDEN && place_of(key).is_some())
                         .count() as u64,
                 );
                 pages.push(page);
@@ -244,7 +244,12 @@ impl Nodes {
     }
 }
 
-/// The pool's own settings stay behind, and so does the mark of a mirror that writes to it. A `former` value had no deadline.
+/// Its database and name in the copy. The pool's own settings stay behind, and so does the mark of a mirror that writes to it.
+fn place_of(key: &[u8]) -> Option<(Database, &[u8])> {
+    Database::of(key).filter(|(_, name)| !mark::is_own(name))
+}
+
+/// A `former` value had no deadline.
 fn write(
     batch: &mut Batch,
     key: &[u8],
@@ -252,7 +257,7 @@ fn write(
     value: Option<&Value>,
     expires_at_ms: Option<u64>,
 ) {
-    let Some((database, name)) = Database::of(key).filter(|(_, name)| !mark::is_own(name)) else { return };
+    let Some((database, name)) = place_of(key) else { return };
     let mut send = |words: &[&[u8]]| batch.push(database.number().into(), words);
     match (value, expires_at_ms.map(|ms| ms.to_string())) {
         (None, _) => send(&[b"DEL", name]),

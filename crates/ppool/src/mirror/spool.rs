@@ -58,8 +58,8 @@ impl Spool {
         (bytes, count)
     }
 
-    pub fn commands(self) -> Result<impl Iterator<Item = Result<Command>>> {
-        let (mut file, ..) = self.0.into_inner().expect("a panic aborts");
+    pub fn commands(&mut self) -> Result<impl Iterator<Item = Result<Command>>> {
+        let (file, ..) = self.0.get_mut().expect("a panic aborts");
         file.rewind()?;
         Ok(commands_in(BufReader::with_capacity(256 << 10, file)))
     }

@@ -10,10 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::Database;
 
-use super::mark::{self, Mark, Session};
-use super::spool::{Batch, Spool};
+use super::mark::{self, Mark, Session, TooLarge};
+use super::spool::{Batch, Command, Spool, commands_in};
 use crate::backup::Moment;
-use crate::follow::Source;
+use crate::follow::{Source, is_lasting};
 use crate::stop::Stop;
 
 /// One step of a pool adds at most 1 MiB to a collection, where a short member counts twice and has a hash.
@@ -75,7 +75,8 @@ impl<'a> Target<'a> {
             self.session.commit(&Batch::default(), before)?;
             bail!("{} is a gateway of this very pool", self.session);
         }
-        self.end_parts()
+        // A full copy follows, so nothing is lost with them.
+        self.end_or_drop_parts()
     }
 
     /// Returns the instant that it has.
@@ -96,13 +97,18 @@ impl<'a> Target<'a> {
             }
             session.read_mark()?;
         }
-        self.end_parts()?;
+        if accepts_loss {
+            self.end_or_drop_parts()?;
+        } else {
+            self.end_parts()
+                .context("cannot complete the last difference; to do without it, give --accept-loss")?;
+        }
         let instant = self.mark().instant;
         self.session.commit(&Batch::default(), None).map(|()| instant)
     }
 
     /// For the first round, whose `spool` has all of the pool's `keys`. To store that first would need twice the room.
-    pub fn load(&mut self, spool: Spool, keys: &HashSet<&[u8]>, moment: Moment) -> Result<()> {
+    pub fn load(&mut self, mut spool: Spool, keys: &HashSet<&[u8]>, moment: Moment) -> Result<()> {
         let mut deletes = Batch::default();
         self.each_key(|database, name| {
             if !keys.contains(&database.key(name)[..]) {
@@ -111,13 +117,13 @@ impl<'a> Target<'a> {
             true
         })?;
         spool.add(deletes)?;
-        if self.takes_at_once(&spool) {
-            return self.apply(spool, moment);
+        if self.apply_at_once(&mut spool, moment)? {
+            return Ok(());
         }
         let (count, mut done, mut logged_at) = (spool.size().1, 0, Instant::now());
-        for part in parts(spool)? {
-            let part = part?;
-            self.session.commit(&part, Some(Mark { instant: None, ..self.mark() }))?;
+        for part in parts(&mut spool)? {
+            let (part, mixed) = (part?, Mark { instant: None, ..self.mark() });
+            self.apply_part(&part.bytes, 0, Batch::default(), mixed)?;
             done += part.count;
             if logged_at.elapsed() > LOG_EVERY {
                 tracing::info!("copying: {done} of {count} commands");
@@ -128,14 +134,12 @@ impl<'a> Target<'a> {
             .commit(&Batch::default(), Some(Mark { instant: Some(moment.to_string()), ..self.mark() }))
     }
 
-    pub fn apply(&mut self, spool: Spool, moment: Moment) -> Result<()> {
-        let instant = Some(moment.to_string());
-        if self.takes_at_once(&spool) {
-            let mut all = Batch::default();
-            spool.commands()?.try_for_each(|command| command.map(|it| all.push_command(&it)))?;
-            return self.session.commit(&all, Some(Mark { instant, ..self.mark() }));
+    pub fn apply(&mut self, mut spool: Spool, moment: Moment) -> Result<()> {
+        if self.apply_at_once(&mut spool, moment)? {
+            return Ok(());
         }
-        let (mut parts, database) = (parts(spool)?.zip(0..).peekable(), self.session.database);
+        let instant = Some(moment.to_string());
+        let (mut parts, database) = (parts(&mut spool)?.zip(0..).peekable(), self.session.database);
         while let Some((part, number)) = parts.next() {
             let (part, mut store) = (part?, Batch::default());
             ensure!(part.bytes.len() <= PIECES * PIECE_BYTES, "a command is too large for any server");
@@ -143,45 +147,90 @@ impl<'a> Target<'a> {
                 store.push(database, &[b"SET", name.as_bytes(), piece]);
             }
             let next_instant = instant.clone().filter(|_| parts.peek().is_none());
-            self.session.commit(&store, Some(Mark { parts: 0..number + 1, next_instant, ..self.mark() }))?;
+            let mark = Mark { parts: 0..number + 1, commands_done: 0, next_instant, ..self.mark() };
+            self.session.commit(&store, Some(mark))?;
         }
         self.end_parts()
     }
 
-    fn takes_at_once(&self, spool: &Spool) -> bool {
-        let (bytes, count) = spool.size();
-        if self.is_pool {
-            bytes <= PART_BYTES as u64 && count <= PART_COMMANDS
-        } else {
-            bytes <= TRANSACTION_BYTES
+    /// Returns false, and changes nothing, if that is too much for one transaction.
+    fn apply_at_once(&mut self, spool: &mut Spool, moment: Moment) -> Result<bool> {
+        let may_fit = match spool.size() {
+            (bytes, count) if self.is_pool => bytes <= PART_BYTES as u64 && count <= PART_COMMANDS,
+            (bytes, _) => bytes <= TRANSACTION_BYTES,
+        };
+        if !may_fit {
+            return Ok(false);
+        }
+        let mut all = Batch::default();
+        spool.commands()?.try_for_each(|command| command.map(|it| all.push_command(&it)))?;
+        match self.session.commit(&all, Some(Mark { instant: Some(moment.to_string()), ..self.mark() })) {
+            Err(error) if error.is::<TooLarge>() => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Applies a part from its command `start` on, in as many transactions as the server needs. The last has `ending` too, and
+    /// leaves `mark`.
+    fn apply_part(&mut self, part: &[u8], mut start: usize, ending: Batch, mark: Mark) -> Result<()> {
+        let commands = commands_in(part).collect::<Result<Vec<_>>>()?;
+        let mut most = commands.len();
+        loop {
+            let (end, mut batch) = (commands.len().min(start + most), Batch::default());
+            commands.iter().take(end).skip(start).for_each(|command| batch.push_command(command));
+            let is_last = end == commands.len();
+            let next = if is_last {
+                batch.bytes.extend(&ending.bytes);
+                Mark { commands_done: 0, ..mark.clone() }
+            } else {
+                Mark { instant: None, commands_done: end, ..self.mark() }
+            };
+            match self.session.commit(&batch, Some(next)) {
+                Err(error) if error.is::<TooLarge>() && end > start + 1 => most = (end - start) / 2,
+                Ok(()) if !is_last => start = end,
+                outcome => return outcome,
+            }
         }
     }
 
     /// Applies the stored parts if all of their difference was stored, and else drops them.
     fn end_parts(&mut self) -> Result<()> {
         for number in self.mark().parts {
-            let (mut mark, names, mut batch) = (self.mark(), piece_names(number), Batch::default());
+            let (mut mark, names, mut part) = (self.mark(), piece_names(number), Vec::new());
             mark.parts.start += 1;
             if mark.next_instant.is_some() {
                 for name in &names {
-                    batch.bytes.extend(self.session.patiently(|it| mark::get(it, name))?.unwrap_or_default());
+                    part.extend(self.session.patiently(|it| mark::get(it, name))?.unwrap_or_default());
                 }
                 // If the part is gone because another has gone on from here, the commit says so.
-                let is_lost = batch.bytes.is_empty();
+                let is_lost = part.is_empty();
                 mark.instant =
                     mark.next_instant.take_if(|_| mark.parts.is_empty() || is_lost).filter(|_| !is_lost);
                 if is_lost {
-                    self.session.commit(&batch, Some(mark))?;
+                    self.session.commit(&Batch::default(), Some(mark))?;
                     bail!(
                         "a stored part of a difference is gone from {}; see that it evicts no keys",
                         self.session
                     );
                 }
             }
-            names.iter().for_each(|name| batch.push(self.session.database, &[b"DEL", name.as_bytes()]));
-            self.session.commit(&batch, Some(mark))?;
+            let mut deletes = Batch::default();
+            names.iter().for_each(|name| deletes.push(self.session.database, &[b"DEL", name.as_bytes()]));
+            self.apply_part(&part, mark.commands_done, deletes, mark)?;
         }
         Ok(())
+    }
+
+    /// The same, but it also drops them if they cannot be applied.
+    fn end_or_drop_parts(&mut self) -> Result<()> {
+        match self.end_parts() {
+            Err(error) if error.downcast_ref().is_none_or(is_lasting) => {
+                self.session.commit(&Batch::default(), Some(Mark { next_instant: None, ..self.mark() }))?;
+                tracing::warn!("dropping the rest of the last difference: {error:#}");
+                self.end_parts()
+            }
+            outcome => outcome,
+        }
     }
 
     /// Shows `see` each key that is not the mirror's own, at least once, until that returns false. Returns whether it has seen all.
@@ -207,14 +256,14 @@ impl<'a> Target<'a> {
     }
 }
 
-/// Each is small enough for one transaction of any server.
-fn parts(spool: Spool) -> Result<impl Iterator<Item = Result<Batch>>> {
+/// By its own size, each is small enough for one transaction of any server.
+fn parts(spool: &mut Spool) -> Result<impl Iterator<Item = Result<Batch>>> {
     let mut commands = spool.commands()?.peekable();
     Ok(std::iter::from_fn(move || {
         let mut part = Batch::default();
         loop {
             let fits = |command: &Result<_>| {
-                let words: &[Bytes] = command.as_ref().map_or(&[], |it: &super::spool::Command| &it.words);
+                let words: &[Bytes] = command.as_ref().map_or(&[], |it: &Command| &it.words);
                 let bytes: usize = words.iter().map(|word| word.len() + 8).sum();
                 part.count == 0 || (part.count < PART_COMMANDS && part.bytes.len() + bytes <= PART_BYTES)
             };

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use layout::{Array, Map};
 
 use crate::common::*;
+use crate::gateway::start_patient;
 use crate::limits::fill;
 use crate::salvage::{REGION_HEADER_BYTES, with_server};
 
@@ -145,6 +146,7 @@ fn a_full_pool_lends_its_reserves_to_no_change_of_expiry() {
     let mut redis = pool.redis();
     assert!(fill(&mut redis, "{cart}", 256).is_ok());
     // Nothing brings back what is used from now on.
+    pool.kill("mender0");
     pool.kill("meta0");
     write_until_full(&mut redis, |index| vec!["SET".into(), key(index), value(index, 0, 300)]);
     let expire = |index| words(format!("EXPIRE {{cart}}{} 86400", index % 256));
@@ -201,7 +203,7 @@ fn buckets_that_grow_long_leave_holes_that_can_be_used() {
 /// The most keys with the longest names, on the smallest boxes that `up` makes. Most of them are absent, so they free nothing.
 #[test]
 fn a_small_pool_that_is_full_takes_a_delete_of_the_most_and_longest_keys() {
-    let pool = Pool::start(&["--box-size", "16M"]);
+    let pool = start_patient(&["--box-size", "16M"]);
     let mut redis = pool.redis();
     let keys = Vec::from_iter((0..4096).map(|index| format!("{{{:03}}}{index:0>1019}", index % 1000)));
     for key in &keys[..1000] {
@@ -210,15 +212,14 @@ fn a_small_pool_that_is_full_takes_a_delete_of_the_most_and_longest_keys() {
     let is_refused = |index| redis.try_write(index..index + 1, 0, 4000).remove(0).is_error("OOM");
     assert!((0..5000).any(is_refused), "20 MB fitted in 16 MiB");
     let command = Vec::from_iter(["DEL"].into_iter().chain(keys.iter().map(String::as_str)));
-    // On a busy machine it may run out of time.
-    eventually("the keys are deleted", || matches!(redis.call(&command), Reply::Integer(_)));
+    assert_eq!(redis.call(&command), Reply::Integer(1000));
     assert_eq!(redis.call(&["GET", &keys[999]]), Reply::Nil);
 }
 
 /// Its intents take five times what is kept back for plain deletes.
 #[test]
 fn a_full_pool_deletes_a_thousand_long_keys_at_once() {
-    let pool = Pool::start(&["--box-size", "32M"]);
+    let pool = start_patient(&["--box-size", "32M"]);
     let mut redis = pool.redis();
     let keys = Vec::from_iter((0..1000).map(|index| format!("{index:0>400}")));
     for key in &keys {
@@ -227,7 +228,6 @@ fn a_full_pool_deletes_a_thousand_long_keys_at_once() {
     let is_refused = |index| redis.try_write(index..index + 1, 0, 4000).remove(0).is_error("OOM");
     assert!((0..10_000).any(is_refused), "40 MB fitted in 32 MiB");
     let command = Vec::from_iter(["DEL"].into_iter().chain(keys.iter().map(String::as_str)));
-    // On a busy machine it may run out of time.
-    eventually("the keys are deleted", || matches!(redis.call(&command), Reply::Integer(_)));
+    assert_eq!(redis.call(&command), Reply::Integer(1000));
     assert_eq!(redis.call(&["GET", &keys[0]]), Reply::Nil);
 }

@@ -164,6 +164,9 @@ impl Lease {
     /// The longest that a frame has lately been kept waiting, and then been answered. It fades with time.
     pub(crate) fn lag(&self, now: Time) -> Duration {
         let (lag, seen_at) = self.lag.get();
+        if lag.is_zero() {
+            return lag;
+        }
         lag.mul_f64(1.0 - (now - seen_at).div_duration_f64(LAG_MEMORY).min(1.0))
     }
 

@@ -80,8 +80,7 @@ impl<'a> Flat<'a> {
     /// The same for a get that can do with two such replicas, and will [confirm](Flat::confirm) what it has read.
     #[inline]
     pub fn for_get(node: &'a Rc<Node>, era: &'a Rc<Era>, bucket: Bucket, deadline: Time) -> Option<Flat<'a>> {
-        let flat = Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Overdue);
-        if flat.has_all() { Some(flat) } else { flat.in_pair() }
+        Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Overdue).whole_or_in_pair()
     }
 
     /// The same for a write. It waits longer for a box, since it would leave that behind.
@@ -92,8 +91,12 @@ impl<'a> Flat<'a> {
         bucket: Bucket,
         deadline: Time,
     ) -> Option<Flat<'a>> {
-        let flat = Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Slow);
-        if flat.has_all() { Some(flat) } else { flat.in_pair() }
+        Flat::new(node, era, bucket, node.begin_step(deadline), Delay::Slow).whole_or_in_pair()
+    }
+
+    #[inline]
+    fn whole_or_in_pair(mut self) -> Option<Flat<'a>> {
+        (self.has_all() || self.pair_up().is_some()).then_some(self)
     }
 
     #[inline]
@@ -123,12 +126,7 @@ impl<'a> Flat<'a> {
             has_raced || self.leases().any(|lease| !lease.is_prompt() || lease.delay() >= self.limit);
         let limit = self.pair.as_ref().map_or(self.limit, |pair| pair.limit);
         let anew = Flat::new(self.node, self.era, self.bucket, self.deadline, limit);
-        let anew = match is_due {
-            true if anew.has_all() => Some(anew),
-            true => anew.in_pair(),
-            false => None,
-        };
-        anew.map(|anew| *self = anew).is_some()
+        is_due.then(|| anew.whole_or_in_pair()).flatten().map(|anew| *self = anew).is_some()
     }
 
     #[inline]
@@ -238,17 +236,18 @@ impl<'a> Flat<'a> {
     }
 
     /// What the slots say. `None` unless each has a summary.
-    #[inline]
+    #[inline(always)]
     fn heard(&self) -> Option<(Heard, [Summary; 3])> {
-        let slots = self.slots.as_ref()?;
-        let (mut summaries, mut heard) = ([Summary::default(); 3], Heard::new(self.group));
-        for replica in Replica::POSITIONS {
-            let index = replica as usize;
-            if self.sites[index].is_some() {
-                summaries[index] = slots[index].summary(self.geometry(), self.bucket)?;
-                heard.answers[replica] = Answer::Sound(summaries[index].vote);
+        let (slots, mut heard) = (self.slots.as_ref()?, Heard::new(self.group));
+        let mut hear = |replica: Replica| {
+            if self.sites[replica as usize].is_none() {
+                return Some(Summary::default());
             }
-        }
+            let summary = slots[replica as usize].summary(self.geometry(), self.bucket)?;
+            heard.answers[replica] = Answer::Sound(summary.vote);
+            Some(summary)
+        };
+        let summaries = [hear(Replica::A)?, hear(Replica::B)?, hear(Replica::C)?];
         Some((heard, summaries))
     }
 
@@ -313,7 +312,6 @@ impl<'a> Flat<'a> {
         let mut idle_looks = 0;
         for _ in 1..LOOKS_MAX {
             self.has_time_to_spare().then_some(())?;
-            self.node.context.stats().z_watch += 1;
             let heads = self.heads();
             self.look(read).await?;
             let (heard, summaries) = self.heard()?;

@@ -270,6 +270,10 @@ impl Lease {
         let plan = &self.plan;
         let heap = &mut *self.heap.borrow_mut();
         let pile = &mut heap.piles[tier as usize];
+        // Each tick asks, for every box.
+        if !pile.segments.iter().any(&stale) {
+            return;
+        }
         let leaving = pile.segments.extract_if(.., |it| stale(it) && !heap.pinned.contains(&it.segment));
         let mut leaving: BTreeMap<_, _> = leaving.map(|taken| (taken.segment, (taken, Vec::new()))).collect();
         if leaving.is_empty() {

@@ -180,7 +180,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
             lease.excuse(gap, now);
         }
         // No caller waits for a mender, and it is the one that brings a slow box along.
-        if node.may_veto.get() && !crate::trial(1) {
+        if node.may_veto.get() {
             lease.judge_speed(now, usual, answered);
         }
         crate::upkeep::notice_watch::look_if_due(node, lease, now);
@@ -201,9 +201,9 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
 
 /// The median, or the lower of two.
 fn middle(times: impl Iterator<Item = Duration>) -> Option<Duration> {
-    let mut times: SmallVec<[Duration; 32]> = times.collect();
-    let middle = times.len().checked_sub(1)? / 2;
-    Some(*times.select_nth_unstable(middle).1)
+    let mut nanos: SmallVec<[u64; 32]> = times.map(|time| time.as_nanos() as u64).collect();
+    let middle = nanos.len().checked_sub(1)? / 2;
+    Some(Duration::from_nanos(*nanos.select_nth_unstable(middle).1))
 }
 
 /// Adopts an epoch, but never before the map that was shown with it.

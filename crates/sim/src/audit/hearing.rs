@@ -123,10 +123,15 @@ mod tests {
             Verb::Read { address: Scratch::of(boxes[0].greeting()).clock(0), length: 8, flush: Flush::No };
         hearing.watch("server");
         for now_ms in (0..=60).step_by(15) {
-            hearing.note(&Access { sender: &server, target: &boxes[0], verb, whole: verb }, ms(now_ms));
+            hearing.note(
+                &Access { sender: &server, target: &boxes[0], pass: None, verb, whole: verb },
+                ms(now_ms),
+            );
             if now_ms <= until_ms {
-                hearing
-                    .note(&Access { sender: &mender, target: &boxes[on_box], verb, whole: verb }, ms(now_ms));
+                hearing.note(
+                    &Access { sender: &mender, target: &boxes[on_box], pass: None, verb, whole: verb },
+                    ms(now_ms),
+                );
             }
         }
         hearing.was_alone("server", ms(60))

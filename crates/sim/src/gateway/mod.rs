@@ -77,7 +77,13 @@ fn start_gateway_with(
         |thread| Process::new(format!("gateway{index}.{thread}"), Clock { wall_skew_ms, ..Clock::TRUE });
     let processes: Vec<_> = (0..threads).map(process).collect();
     let hosts: Vec<_> = processes.iter().map(|process| pool.network.host(process)).collect();
-    let services = Service::standalone(&hosts, &pool.recipe.client, order, cluster_port);
+    let services = Service::standalone(
+        &hosts,
+        &pool.recipe.client,
+        order,
+        pool.recipe.gateway_memory_bytes,
+        cluster_port,
+    );
     let start = |((process, host), service): ((_, Rc<dyn Host>), _)| {
         let service: Rc<Service> = Rc::new(service);
         let (running, addresses) = (service.clone(), pool.addresses());

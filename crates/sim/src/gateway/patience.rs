@@ -4,7 +4,7 @@ use gateway::Order;
 
 use super::backlogs::{self, SOCKET_BYTES};
 use super::{Client, Scene};
-use crate::recipe::ms;
+use crate::recipe::{Recipe, ms};
 
 const INCREMENTS: &str = "INCR a\r\nINCR b\r\n";
 /// With frames of 1 ms, these take many seconds.
@@ -44,6 +44,33 @@ fn a_client_that_is_not_known_gets_all_replies_of_a_pipeline_that_has_written_wi
             assert!(replies.last().unwrap().ends_with(CURE), "{:?}", replies.last());
             scene.require_counted(&replies).await?;
             assert_eq!(client.pipeline(&["INCR k".into()]).await, [":1"]);
+            Ok(())
+        });
+    }
+}
+
+/// A batch of writes takes all that the pipeline holds, if there is memory for that. So does a turn under `Order::Key`.
+#[test]
+fn a_pipeline_is_refused_in_time_though_each_turn_leaves_no_command_waiting() {
+    const COMMANDS: usize = 40_000;
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.gateway_memory_bytes, recipe.client.calls_max) =
+            (256 << 20, client::Config::default().calls_max);
+    };
+    for order in [Order::Strict, Order::Key] {
+        super::calm::play_with(adjust, async move |scene: Scene| {
+            scene.restart_gateway_with(order, 0);
+            let mut client = scene.connect_with(0, SOCKET_BYTES);
+            assert_eq!(client.pipeline(&["SET k 0".into()]).await, ["+OK"]);
+            scene.delay_frames(ms(10));
+            let pipeline = String::from_iter((0..COMMANDS).map(|key| format!("INCR n{}\r\n", key % 16)));
+            let exchange = async {
+                client.send(&pipeline).await?;
+                scene.replies(&mut client, COMMANDS).await
+            };
+            let replies = scene.pool.operator().timeout(ms(3000), exchange).await;
+            let replies = replies.ok_or("it would have sent all again")??;
+            assert!(replies.last().unwrap().ends_with(CURE), "{:?}", replies.last());
             Ok(())
         });
     }

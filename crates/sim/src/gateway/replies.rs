@@ -108,7 +108,7 @@ fn a_long_fold_answers_as_it_goes_when_only_keys_keep_their_order() {
     play_with(with_room_for_large_values, async |scene, _| {
         let hosts = [scene.pool.network.host(&Process::new("by-key", Clock::TRUE))];
         let service =
-            Rc::new(Service::standalone(&hosts, &scene.pool.recipe.client, Order::Key, None).remove(0));
+            Rc::new(Service::standalone(&hosts, &scene.pool.recipe.client, Order::Key, 0, None).remove(0));
         let (running, addresses) = (service.clone(), scene.pool.addresses());
         hosts[0].spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
         let client = Client::connect(&scene.pool.world, &service, 1, SOCKET_BYTES);

@@ -19,7 +19,7 @@ use fabric::{Greeting, Pass, Time};
 
 use super::network::Connection;
 use super::serving::Owed;
-use super::{Card, ModelBox, Network, Process};
+use super::{Access, Card, ModelBox, Network, Process};
 
 /// A request that has been passed over.
 struct Late {
@@ -151,7 +151,7 @@ impl QueuePair<'_> {
             let late = |due| Late { frame, pass, verb, reply_at, serial, due };
             if verb.changes_lease(&self.target.greeting()) {
                 self.for_agent.push_back(late(network.late_until(self.connection)));
-            } else if let Some(due) = self.lateness_of(&verb) {
+            } else if let Some(due) = self.lateness_of(pass, verb) {
                 self.late.push_back(late(due));
             } else {
                 self.note_passing();
@@ -162,9 +162,11 @@ impl QueuePair<'_> {
     }
 
     /// When a read, a CAS or a flush takes effect, if not at once.
-    fn lateness_of(&self, verb: &Verb) -> Option<Time> {
-        let network = self.network;
-        if let Some(until) = network.delay_of(&self.connection.requests.from, self.target, verb) {
+    fn lateness_of(&self, pass: Option<Pass>, verb: Verb) -> Option<Time> {
+        let (network, sender) = (self.network, &self.connection.requests.from);
+        if let Some(until) =
+            network.delay_of(&Access { sender, target: self.target, pass, verb, whole: verb })
+        {
             return Some(until);
         }
         if matches!(verb, Verb::Read { .. }) && !self.late.is_empty() {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use fabric::card::{Flushing, Request};
 use fabric::wire::{SCRATCH, Verb};
-use fabric::{BootId, Greeting, Time};
+use fabric::{BootId, Greeting, Pass, Time};
 
 use super::{Clock, Medium, Process, World};
 
@@ -14,6 +14,8 @@ use super::{Clock, Medium, Process, World};
 pub struct Access<'a> {
     pub sender: &'a Rc<Process>,
     pub target: &'a Rc<ModelBox>,
+    /// The lease that its frame has named.
+    pub pass: Option<Pass>,
     pub verb: Verb<'a>,
     /// The verb that it is a piece of.
     pub whole: Verb<'a>,

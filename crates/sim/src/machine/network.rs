@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fabric::card::Request;
-use fabric::wire::{self, Refusal, Verb};
+use fabric::wire::{self, Refusal};
 use fabric::{ClockId, ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
 use super::{Access, Dice, ModelBox, Observer, Process, World};
@@ -241,8 +241,8 @@ impl Network {
         self.delay.replace(Some(Box::new(until)));
     }
 
-    pub(super) fn delay_of(&self, sender: &Rc<Process>, target: &Rc<ModelBox>, verb: &Verb) -> Option<Time> {
-        self.delay.borrow().as_ref()?(&Access { sender, target, verb: *verb, whole: *verb })
+    pub(super) fn delay_of(&self, access: &Access) -> Option<Time> {
+        self.delay.borrow().as_ref()?(access)
     }
 
     /// When something that a box puts off now takes place.

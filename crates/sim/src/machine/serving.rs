@@ -96,6 +96,7 @@ impl ModelBox {
             let access = Access {
                 sender: &connection.requests.from,
                 target: self,
+                pass,
                 verb: narrow(verb, piece.clone()),
                 whole: verb,
             };

@@ -292,11 +292,9 @@ fn slow_updates_that_crowd_one_key_do_not_abort_each_other() {
             Ok::<_, String>(())
         };
         futures::future::try_join_all((0..8).map(keep_adding)).await?;
-        let tally = format!("{} slow updates took effect, and 28 would fit", done.get());
-        require(done.get() >= 16, &tally)?;
-        require(done.get() >= 22, &format!("a few too few: {tally}"))
+        require(done.get() >= 22, &format!("{} slow updates took effect, and 28 would fit", done.get()))
     });
-    with_known_issue(KnownIssue { complaints: &["a few too few"], percent_max: 34 }, 12, &run);
+    on_seeds(12, &run);
 }
 
 /// Rivals on other servers are in no line.

@@ -1,5 +1,6 @@
 //! A transaction puts three keys of three buckets, and its anchor's bucket loses its latest state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use client::internal::Janitor;
@@ -7,6 +8,7 @@ use client::{Error, Server, Update};
 
 use super::answers::{Sleeper, be_patient, said};
 use super::salvage::{mend_what_can_be, salvage};
+use super::transactions::put_jointly;
 use super::*;
 use crate::run::has_no_transaction_left;
 
@@ -34,8 +36,8 @@ async fn is_there(server: &Server, name: &str) -> Result<bool, String> {
     Ok(said(server.get(name).await)?.is_some())
 }
 
-async fn lose_and_salvage(pool: &Rc<Pool>) -> Result<(), String> {
-    let bucket = bucket_of(pool, NAMES[0]);
+async fn lose_and_salvage(pool: &Rc<Pool>, name: &str) -> Result<(), String> {
+    let bucket = bucket_of(pool, name);
     pool.network.boxes.iter().for_each(|model| wipe_slot(pool, model, bucket));
     start_dogged_mender(pool, |config| config.scrub_rest = ms(60_000));
     salvage(pool, bucket).await.map(drop)
@@ -47,7 +49,7 @@ fn the_other_keys_end_alike_wherever_the_coordinator_has_died() {
         play_on_seeds(2, adjust, async move |pool, Caller { server, .. }| {
             pool.kill(&begin(pool, nth, ms(1000)).await?.node);
             let was_there = is_met && is_there(&server, "first").await?;
-            lose_and_salvage(pool).await?;
+            lose_and_salvage(pool, NAMES[0]).await?;
             let found = [is_there(&server, "first").await?, is_there(&server, "second").await?];
             require(found[0] == found[1] && found[0] >= was_there, &format!("swap {nth} leaves {found:?}"))?;
             kill_all(pool, Role::Mender);
@@ -86,7 +88,7 @@ fn a_verdict_from_before_a_salvage_does_not_count() {
         play_on(adjust, async move |pool, Caller { server, .. }| {
             let wakes_at = pool.world.now() + ms(20_000);
             begin(pool, nth, ms(20_000)).await?;
-            lose_and_salvage(pool).await?;
+            lose_and_salvage(pool, NAMES[0]).await?;
             kill_all(pool, Role::Mender);
             let first = is_there(&server, "first").await?;
             require(pool.world.now() < wakes_at, "it woke too early, so this shows nothing")?;
@@ -94,6 +96,35 @@ fn a_verdict_from_before_a_salvage_does_not_count() {
             require(is_there(&server, "second").await? == first, "a late verdict has torn the transaction")
         });
     }
+}
+
+/// A pipeline's writes have committed, and their coordinator sleeps through the salvage of a bucket that has none of them.
+/// No box of theirs has failed, so none may end unknown.
+#[test]
+fn a_batch_that_has_committed_is_done_though_a_salvage_begins_another_timeline() {
+    play_on(adjust, async |pool, Caller { server, .. }| {
+        let stranger = "stranger";
+        let buckets = BTreeSet::from_iter(NAMES.iter().chain([&stranger]).map(|name| bucket_of(pool, name)));
+        scene(buckets.len() == 4, "two keys share a bucket")?;
+        said(server.put(stranger, "1").await)?;
+        kill_all(pool, Role::Mender);
+        let (wakes_at, timeline) = (pool.world.now() + ms(20_000), pool.map().map(|map| map.timeline));
+        let batch = async |server| put_jointly(server, NAMES.map(String::from).into()).await;
+        let sleeper = Sleeper::begin(pool, COMMIT + 2, ms(20_000), batch).await?;
+        lose_and_salvage(pool, stranger).await?;
+        require(
+            pool.map().map(|map| map.timeline) != timeline,
+            "the timeline goes on, so this shows nothing",
+        )?;
+        require(pool.world.now() < wakes_at, "it woke too early, so this shows nothing")?;
+        pool.world.sleep(wakes_at - pool.world.now()).await;
+        let outcome = sleeper.outcome(pool).await?;
+        require(outcome == Ok(vec![true; 3]), &format!("the batch ends as {outcome:?}"))?;
+        for name in NAMES {
+            require(is_there(&server, name).await?, &format!("{name} is lost"))?;
+        }
+        Ok(())
+    });
 }
 
 /// Only the primary has the commit. While that is away, the transaction is aborted, and one intent is discarded. Then
@@ -143,7 +174,7 @@ fn the_receipt_of_a_relic_is_kept_for_good() {
         kill_all(pool, Role::Mender);
         pool.world.sleep(ms(3000)).await;
         require(janitor.tidy("first".into(), ms(1000)).await == Ok(1), "the receipt was not found")?;
-        lose_and_salvage(pool).await?;
+        lose_and_salvage(pool, NAMES[0]).await?;
         require(is_there(&server, "second").await?, "the second salvage has torn the transaction")
     });
 }

@@ -1,7 +1,10 @@
 //! A meta or a mender that takes the place of one that has died.
 
+use fabric::{Flush, Pass};
+
 use super::transactions::another_server;
 use super::*;
+use crate::machine::{Clock, Observer, Process};
 
 /// It must wait a second for the slot, and a second for the dead server. A write has two.
 #[test]
@@ -36,5 +39,36 @@ fn a_deposed_mender_takes_over_soon_after_its_rival_has_stopped_ticking() {
             pool.world.sleep(silence * 3 / 2).await;
             require(leading_mender(pool).is_some(), "the other has not taken over")
         });
+    }
+}
+
+/// Shows the audit a CAS of a meta that has not taken the box. It closes a segment that a server holds, and is sent under
+/// the lease that `choose` makes of that server's.
+fn verdict_on_a_foreign_meta(choose: fn(Pass) -> Pass) -> Option<String> {
+    let run = on_a_pool(&|_| (), async move |pool, caller| {
+        done(put(pool, &caller, 0).await)?;
+        let (target, era) = (&pool.network.boxes[0], caller.server.node().era());
+        let pass = era.lease(id(0)).ok_or("the server has no lease")?.pass;
+        let (address, expected) = (pool.plan.segment_word(0), Segment::Held(pass).to_word());
+        let (new, before) = (Segment::Closed { nonce: 1 }.to_word(), target.word(address));
+        let verb = Verb::Cas { address, expected, new, flush: Flush::Yes };
+        let sender = &Process::new("meta-foreign", Clock::TRUE);
+        target.store(address, &expected.to_le_bytes());
+        pool.auditor.before(&Access { sender, target, pass: Some(choose(pass)), verb, whole: verb });
+        target.store(address, &before.to_le_bytes());
+        pool.world.sleep(ms(1)).await;
+        Ok(())
+    });
+    run(0, false).failure
+}
+
+#[test]
+fn the_audit_lets_a_foreign_meta_give_back_only_the_room_of_its_own_lease() {
+    assert_eq!(verdict_on_a_foreign_meta(|pass| pass), None);
+    let others: [fn(Pass) -> Pass; 2] =
+        [|pass| Pass { slot: pass.slot + 1, ..pass }, |pass| Pass { slot: layout::META_SLOT, ..pass }];
+    for choose in others {
+        let failure = verdict_on_a_foreign_meta(choose).unwrap_or_default();
+        assert!(failure.contains("sweeps a box that another meta has taken"), "{failure}");
     }
 }

@@ -6,7 +6,7 @@ use client::Update;
 
 use super::answers::said;
 use super::growth::{first_key_in, leave_a_child_unborn, one_partition_of_many_keys};
-use super::transactions::another_server;
+use super::transactions::{another_server, put_jointly};
 use super::*;
 use crate::forks::{Images, copy, restore};
 
@@ -119,13 +119,19 @@ fn a_parent_sheds_no_keys_for_a_child_that_a_restore_has_undone() {
     });
 }
 
-/// A new server writes `keys` in one transaction. The copy is made just before one of its writes, and it falls asleep as it
-/// begins a later one. Returns false if it makes fewer writes.
+/// A new server writes `keys` in one transaction, which may be joint. The copy is made just before one of its writes, and it
+/// falls asleep as it begins a later one. Returns false if it makes fewer writes.
 async fn restore_amid(
     pool: &Rc<Pool>,
     keys: Vec<String>,
+    is_joint: bool,
     (copied_at, stopped_at): (usize, usize),
 ) -> Result<bool, String> {
+    if is_joint {
+        // It would not begin while a replica is catching up.
+        let is_whole = || pool.map().is_some_and(|map| is_all_active(&map));
+        pool.eventually(ms(30_000), async || require(is_whole(), "a replica stays out")).await?;
+    }
     let (node, Caller { server, .. }) = another_server(pool).await?;
     let (process, writes, images) = (node.process.clone(), Cell::new(0), Rc::new(RefCell::new(Vec::new())));
     let kept = images.clone();
@@ -138,9 +144,14 @@ async fn restore_amid(
         }
         (writes.get() == stopped_at).then(|| process.pause_until(pool.world.now() + ms(NAP_MS))).is_some()
     });
-    let (named, host) = (keys.clone(), server.node().context.host.clone());
-    let put_all = move |update: &mut Update| keys.iter().for_each(|key| update.put(key, ""));
-    host.spawn(Box::pin(async move { _ = server.update(named, put_all).await }));
+    let host = server.node().context.host.clone();
+    if is_joint {
+        host.spawn(Box::pin(async move { _ = put_jointly(server, keys).await }));
+    } else {
+        let named = keys.clone();
+        let put_all = move |update: &mut Update| keys.iter().for_each(|key| update.put(key, ""));
+        host.spawn(Box::pin(async move { _ = server.update(named, put_all).await }));
+    }
     let has_stopped = stopped.await.is_ok();
     if has_stopped {
         restore_without_mending(pool, &images.take()).await?;
@@ -152,14 +163,23 @@ async fn restore_amid(
 
 #[test]
 fn a_transaction_that_sleeps_through_a_restore_is_applied_whole_or_not_at_all() {
+    restore_amid_each_write(false);
+}
+
+#[test]
+fn a_batch_that_sleeps_through_a_restore_is_applied_whole_or_not_at_all() {
+    restore_amid_each_write(true);
+}
+
+fn restore_amid_each_write(is_joint: bool) {
     play_unaudited(
         2,
         |recipe| make_roomy(recipe, 3, 2),
-        async |pool, Caller { server, .. }| {
+        async move |pool, Caller { server, .. }| {
             for tags in [2, 3] {
                 for at in (1..).flat_map(|stopped| (1..=stopped).map(move |copied| (copied, stopped))) {
                     let keys = Vec::from_iter((0..tags).map(|tag| format!("{tag} of {tags} at {at:?}")));
-                    if !restore_amid(pool, keys.clone(), at).await? {
+                    if !restore_amid(pool, keys.clone(), is_joint, at).await? {
                         require(at.1 > tags + 1, &format!("a transaction takes fewer than {} writes", at.1))?;
                         break;
                     }

@@ -1,5 +1,6 @@
 //! Transactions across tags: coordinators that die or sleep at each step, and rivals.
 
+use client::internal::{Apart, Leg};
 use client::{Error, Update};
 use futures::future::join_all;
 use history::{Change, Reply, Value};
@@ -31,6 +32,20 @@ pub async fn another_server(pool: &Rc<Pool>) -> Result<(Rc<crate::pool::Node>, C
     let caller =
         pool.eventually(ms(1000), async || node.caller().ok_or("a server has not connected".into())).await?;
     Ok((node, caller))
+}
+
+/// Puts `keys` as a gateway does with a pipeline's writes. Says of each whether it has certainly taken effect.
+pub async fn put_jointly(server: client::Server, keys: Vec<String>) -> Result<Vec<bool>, Apart> {
+    let leg = |key: String| Leg {
+        keys: vec![key.clone().into()],
+        reads_values: false,
+        change: Box::new(move |update| {
+            update.put(&key, "");
+            Some(())
+        }),
+    };
+    let legs = keys.into_iter().map(leg).collect();
+    server.update_jointly(legs, false, |_| true).await.map(|(_, are_applied)| are_applied)
 }
 
 /// A new server begins `request`, and falls asleep for `nap` at its `nth` swap of a head. Returns that server.

@@ -139,6 +139,7 @@ impl Cluster {
                 self.refresh();
             }
         }
+        tracing::debug!(target: "failed_call", "redirected {REDIRECTS_MAX} times");
         Err(Failure::Unavailable)
     }
 

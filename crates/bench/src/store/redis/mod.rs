@@ -135,6 +135,7 @@ pub async fn has_keys(addresses: &[String], is_cluster: bool) -> Result<bool> {
 
 fn unless_error(reply: Reply) -> Result<Reply, Failure> {
     let Reply::Error(text) = reply else { return Ok(reply) };
+    tracing::debug!(target: "failed_call", "{}", String::from_utf8_lossy(&text));
     Err(match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
         b"UNAVAILABLE" | b"LOADING" | b"CLUSTERDOWN" | b"TRYAGAIN" => Failure::Unavailable,
         b"OOM" => Failure::Full,

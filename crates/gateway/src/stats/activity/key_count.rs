@@ -25,6 +25,11 @@ impl KeyCount {
         *lock(&self.latest)
     }
 
+    /// It ends by the timeout of a call.
+    pub fn is_first_under_way(&self) -> bool {
+        self.latest().is_none() && *lock(&self.due_at) == Time::MAX
+    }
+
     /// Whether it is time for a count. If so, the caller must run [`KeyCount::count`] to its end.
     pub fn take_turn(&self, now: Time) -> bool {
         let mut due_at = lock(&self.due_at);

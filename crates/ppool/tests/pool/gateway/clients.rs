@@ -71,9 +71,13 @@ fn a_bulk_load_by_redis_cli_loads_every_key_or_names_the_cure() {
 }
 
 fn run_script(client: &str, probe: &[&str], script: &str) {
+    run_script_with(&[], client, probe, script);
+}
+
+fn run_script_with(gateway_flags: &[&str], client: &str, probe: &[&str], script: &str) {
     let Some(_) = installed(client, probe) else { return };
     let mut pool = Pool::start(&["--gateways", "0"]);
-    let address = super::spawn_gateway(&mut pool, &[]);
+    let address = super::spawn_gateway(&mut pool, gateway_flags);
     let output = succeeds(Command::new(probe[0]).args([&format!("{SCRIPTS}/{script}"), port(&address)]));
     assert_eq!(output, "done\n");
 }
@@ -93,9 +97,11 @@ fn node_redis() {
     run_script("node-redis", &["node", "-e", "require('redis')"], "node_redis.js");
 }
 
+/// Its transactions on 2,000 tags take a fifth of the default timeout on idle cores, and all of it on busy ones.
 #[test]
 fn django_redis() {
-    run_script("django-redis", &["python3", "-c", "import django_redis"], "with_django.py");
+    let probe = ["python3", "-c", "import django_redis"];
+    run_script_with(&["--timeout-ms", "60000"], "django-redis", &probe, "with_django.py");
 }
 
 #[test]

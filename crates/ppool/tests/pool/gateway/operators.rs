@@ -65,6 +65,24 @@ fn info_counts_few_keys_exactly_and_estimates_many() {
 }
 
 #[test]
+fn the_first_info_keyspace_waits_for_its_count_and_no_count_takes_settings_for_keys() {
+    let pool = start_patient(&["--keys", "20000"]);
+    pool.redis().write(0..3000, 0, 10);
+    let mut wire = Wire::connect(&pool.node("gateway0").addr);
+    wire.expect("ACL SETUSER ada => +OK \n SELECT 1 => +OK \n MSET a 1 b 2 c 3 => +OK");
+    let boxes = ["box0", "box1", "box2"];
+    boxes.iter().for_each(|name| pool.freeze(name));
+    // This one begins the count, and does not wait for it.
+    assert!(!wire.call("INFO").contains("db0:"));
+    wire.send("INFO keyspace\r\n").unwrap();
+    assert!(!Wire::connect(&pool.node("gateway0").addr).call("INFO").contains("db0:"));
+    boxes.iter().for_each(|name| pool.thaw(name));
+    let info = wire.reply();
+    assert!(info.contains("db0:keys=3000,") && info.contains("db1:keys=3,"), "{info}");
+    assert!(pool.run(&["export", "--rdb", &pool.path("dump.rdb")]).starts_with("exported 3003 keys"));
+}
+
+#[test]
 fn redis_exporter_and_redis_cli_read_the_figures() {
     let exporter = "prometheus-redis-exporter";
     let Some(_) = installed(exporter, &[exporter, "--version"]) else { return };

@@ -274,29 +274,39 @@ fn the_keys_of_a_command_that_the_pool_lacks_are_copied() {
 }
 
 #[test]
-fn keys_that_cross_between_databases_are_followed() {
-    let Some(pair) = any_pair() else { return };
-    let follower = pair.follow(&["--leave-out-unfit"]);
+fn every_database_is_followed_with_the_keys_that_cross_between_them() {
+    let Some(mut pair) = any_pair() else { return };
+    pair.start_with_more_databases();
+    in_database(&pair.address, "15").pipeline(specimens(300));
+    let (follower, databases) = (pair.follow(&["--leave-out-unfit"]), ["0", "1", "2", "15"]);
+    in_database(&pair.address, "15").pipeline(traffic(1, 500));
+    // In database 0, this name is the key of `from` in database 1.
+    let lookalike = client::Database::new(1).unwrap().key(b"from").to_vec();
+    pair.theirs().pipeline([vec!["INCRBYFLOAT".into(), lookalike, "0.5".into()]]);
     for commands in [
-        "MSET from 1 to 2 away 3, SELECT 1, MSET from 3 home 4, COPY from to REPLACE, SWAPDB 2 3",
+        "MSET from 1 to 2 away 3, SELECT 1, MSET from 3 home 4, COPY from to REPLACE, SWAPDB 16 17",
         "COPY from to DB 2, MOVE away 1, SELECT 1, COPY from to DB 0 REPLACE, MOVE home 0",
+        "SELECT 2, ZADD a 0.1 m, ZUNIONSTORE b 1 a WEIGHTS 3, MOVE to 16, SELECT 16, SET far 1, MOVE far 1",
+        "MULTI, INCR from, SELECT 1, SET kept 1, SELECT 2, SET gone 1, FLUSHDB, SET new 1, SELECT 16, FLUSHDB, EXEC",
+        "MULTI, SELECT 2, FLUSHDB, SET last 1, SELECT 0, FLUSHDB, EXEC",
     ] {
         pair.tell(commands);
         pair.settle();
-        pair.assert_equal();
+        pair.assert_equal_in(&databases);
     }
     assert_eq!(follower.count("imported"), 1);
-    pair.tell("SWAPDB 0 1, INCR from");
+    pair.tell("SWAPDB 2 1, SELECT 2, INCR from");
     follower.stop();
-    pair.assert_equal();
+    pair.assert_equal_in(&databases);
 }
 
 #[test]
 fn what_the_pool_cannot_hold_stops_it_and_is_named() {
-    let Some(pair) = any_pair() else { return };
+    let Some(mut pair) = any_pair() else { return };
+    pair.start_with_more_databases();
     let follower = pair.follow(&[]);
-    pair.tell("SET before 1, MULTI, SET half 1, MOVE half 1, EXEC, SET after 1, SELECT 1, FLUSHDB");
-    follower.ends_with(2, "MOVE in database 1");
+    pair.tell("SET before 1, MULTI, SET half 1, MOVE half 16, EXEC, SET after 1, SELECT 16, FLUSHDB");
+    follower.ends_with(2, "MOVE in database 16");
     assert_eq!(Vec::from_iter(contents(&mut pair.pool.redis()).into_keys()), [b"before"]);
 
     let follower = pair.follow(&[]);
@@ -306,12 +316,12 @@ fn what_the_pool_cannot_hold_stops_it_and_is_named() {
 
     pair.tell("DEL huge");
     let follower = pair.follow(&[]);
-    pair.tell("SELECT 1, SET elsewhere 1");
-    follower.ends_with(2, "SET in database 1");
+    pair.tell("SELECT 16, SET elsewhere 1");
+    follower.ends_with(2, "SET in database 16");
 
     pair.tell("SETRANGE huge 2000000 x");
     let follower = pair.follow(&["--leave-out-unfit"]);
-    pair.tell("APPEND huge y, SELECT 1, SET after 2, FLUSHDB, SELECT 0, INCR before");
+    pair.tell("APPEND huge y, SELECT 16, SET after 2, FLUSHDB, SELECT 0, INCR before");
     follower.stop();
     pair.tell("DEL huge");
     pair.assert_equal();

@@ -27,11 +27,7 @@ fn start_cluster(pair: &mut Pair) -> Vec<String> {
             "--dbfilename",
             &format!("{name}.rdb"),
         ];
-        pair.start_server(
-            &name,
-            address,
-            &[&cluster[..], &EVENTS, &["--cluster-node-timeout", "600000"]].concat(),
-        );
+        pair.start_server(&name, address, &[&cluster[..], &EVENTS].concat());
         if let Some(slots) = ["0 5000", "5001 10000", "10001 16383"].get(number) {
             assert!(call(number, &format!("CLUSTER ADDSLOTSRANGE {slots}")).is_ok());
         }
@@ -49,6 +45,8 @@ fn start_cluster(pair: &mut Pair) -> Vec<String> {
     eventually("the cluster has formed", || {
         (0..4).all(is_formed) && info(&nodes[0].0, "replication").contains("state=online")
     });
+    // No node may fail over by itself. Until now this would have held things up: Valkey dials a node again after a twentieth of it.
+    (0..4).for_each(|node| assert!(call(node, "CONFIG SET cluster-node-timeout 600000").is_ok()));
     pair.address = nodes[1].0.clone();
     nodes.into_iter().map(|(address, _)| address).collect()
 }
@@ -106,6 +104,26 @@ fn a_resharding_ends_the_move_with_an_error() {
     }
 }
 
+/// Valkey waits for the replicas of a shard that has any, at each step.
+#[test]
+fn a_resharding_does_not_wait_for_the_follower() {
+    let Some(mut pair) = any_pair() else { return };
+    let nodes = start_cluster(&mut pair);
+    let id = String::from_utf8(text(Redis::connect(&nodes[1]).call(&["CLUSTER", "MYID"]))).unwrap();
+    let mut follower = pair.follow(&[]);
+    follower.signal(Signal::STOP);
+    eventually("the slot is open", || {
+        Redis::connect(&nodes[0]).call(&["CLUSTER", "SETSLOT", "7", "MIGRATING", &id]).is_ok()
+            || !info(&nodes[0], "replication").contains("port=0,")
+    });
+    assert!(
+        info(&nodes[0], "replication").contains("port=0,"),
+        "it has waited until the follower was dropped"
+    );
+    follower.signal(Signal::CONT);
+    follower.ends_with(2, "resharding");
+}
+
 #[test]
 fn a_source_and_a_target_are_reached_over_tls_and_only_with_the_right_certificates() {
     let Some(mut pair) = any_pair() else { return };
@@ -144,12 +162,14 @@ fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() 
         pair.address = free_address();
         pair.start_server("managed", &pair.address.clone(), &[&EVENTS[..], &NO_PSYNC].concat());
         pair.theirs().pipeline(specimens(300));
+        pair.tell("SELECT 3, SET told 3, HSET cart seat 7");
         let mut follower = pair.follow(&[]);
         pair.theirs().pipeline(traffic(1, 500));
-        pair.tell("SET told 1");
-        eventually("an event has brought it", || {
-            pair.pool.redis().call(&["EXISTS", "told"]) == Reply::Integer(1)
-        });
+        pair.tell("SET told 1, SELECT 12, SET told 12");
+        for database in ["0", "12"] {
+            let mut ours = in_database(&pair.pool.node("gateway0").addr, database);
+            eventually("an event has brought it", || ours.call(&["EXISTS", "told"]) == Reply::Integer(1));
+        }
 
         follower.signal(Signal::STOP);
         pair.tell("CLIENT KILL TYPE pubsub, DEL told, SET untold 1");
@@ -160,15 +180,16 @@ fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() 
             [Reply::Nil, Reply::text("1")]
         );
         // It has no event.
-        pair.tell("XACK x2 g 1-0");
+        pair.tell("XACK x2 g 1-0, SWAPDB 3 4");
         follower.stop();
-        pair.assert_equal();
+        pair.assert_equal_in(&["0", "3", "4", "12"]);
     }
 }
 
 #[test]
 fn the_comparison_finds_all_that_had_no_event_and_writers_that_go_on() {
-    let Some(pair) = any_pair() else { return };
+    let Some(mut pair) = any_pair() else { return };
+    pair.start_with_more_databases();
     pair.tell("MSET same 1 changed 1 gone 1 timed 1");
     let mut follower = pair.follow(&["--without-psync"]);
     let is_over = std::sync::atomic::AtomicBool::new(false);
@@ -190,6 +211,6 @@ fn the_comparison_finds_all_that_had_no_event_and_writers_that_go_on() {
     pair.tell("SET changed 2, DEL gone, SADD new a b, EXPIRE timed 9000");
     follower.stop();
     pair.assert_equal();
-    pair.tell("SELECT 1, SET elsewhere 1");
-    refuses(&mut pair.follow_command(&["--without-psync", "--replace"]), "outside database 0");
+    pair.tell("SELECT 16, SET elsewhere 1");
+    refuses(&mut pair.follow_command(&["--without-psync", "--replace"]), "keys in database 16");
 }

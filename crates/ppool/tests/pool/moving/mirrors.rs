@@ -64,12 +64,6 @@ impl Mirror {
     }
 }
 
-fn in_database(address: &str, number: &str) -> Redis {
-    let mut redis = Redis::connect(address);
-    assert!(redis.call(&["SELECT", number]).is_ok());
-    redis
-}
-
 fn mark_on(address: &str) -> Value {
     let Reply::Text(text) = in_database(address, "15").call(&["GET", "ppool-mirror"]) else {
         return Value::Null;
@@ -231,6 +225,66 @@ fn a_large_difference_that_is_cut_short_is_dropped_or_completed_by_the_promotion
         assert!(standby.redis().read(0..24).iter().all(|it| *it == whole));
         assert_eq!(in_database(&target, "15").call(&["DBSIZE"]), Reply::Integer(0));
     }
+}
+
+/// A pool's transaction reads what its keys held, at most 16 MiB, however short its commands are.
+#[test]
+fn short_commands_on_long_values_are_applied_in_as_many_transactions_as_a_pool_needs() {
+    let (pool, standby) = (start_patient(&["--box-size", "256M"]), start_patient(&["--box-size", "256M"]));
+    let target = standby.node("gateway0").addr;
+    let names = || (0..20).map(|it| format!("long{it}"));
+    let fill = |pool: &Pool| {
+        for name in names() {
+            tell(pool, [[words(&format!("SET {name}")), vec![vec![b'x'; 1 << 20]]].concat()]);
+        }
+    };
+    let assert_equal = || assert_same(contents(&mut standby.redis()), contents(&mut pool.redis()));
+    tell(&pool, (0..20).map(|_| [words("RPUSH ledger"), vec![vec![b'x'; 500]; 20]].concat()));
+    // The first copy has to delete them.
+    fill(&standby);
+    let mut mirror = Mirror::start(&pool, &target, &["--replace"]);
+    assert_equal();
+
+    fill(&pool);
+    mirror.await_next();
+    mirror.process.signal(Signal::STOP).unwrap();
+    tell(&pool, names().map(|name| words(&format!("DEL {name}"))).chain(each("RPUSH ledger once")));
+    mirror.process.signal(Signal::CONT).unwrap();
+    mirror.stop();
+    assert!(succeeds(&mut ppool(&["promote", &target])).contains("the pool as it was at"));
+    assert_equal();
+    assert_eq!(in_database(&target, "15").call(&["DBSIZE"]), Reply::Integer(0));
+}
+
+#[test]
+fn a_stored_part_goes_on_where_it_was_left_and_one_that_is_refused_can_be_dropped() {
+    let Some(pair) = any_pair() else { return };
+    let leave = |commands: &str| {
+        let mut part = String::new();
+        for words in commands.split(',').map(|it| Vec::from_iter(it.split(' '))) {
+            part += &format!("*{}\r\n$1\r\n0\r\n", words.len() + 1);
+            words.iter().for_each(|word| part += &format!("${}\r\n{word}\r\n", word.len()));
+        }
+        let mark = json!({
+            "pool": 1, "step": 1, "parts": { "start": 0, "end": 1 }, "commands_done": 1, "next_instant": "noon",
+        });
+        let pairs = ["MSET", "ppool-mirror", &mark.to_string(), "ppool-mirror:part:0:0", &part];
+        assert!(in_database(&pair.address, "15").call(&pairs).is_ok());
+    };
+    let promote = |flags: &[&str]| ppool(&[&["promote", &pair.address], flags].concat());
+    leave("INCRBY sold 1,INCRBY sold 2");
+    assert!(succeeds(&mut promote(&[])).contains("as it was at noon"));
+    assert_eq!(pair.theirs().call(&["GET", "sold"]), Reply::text("2"));
+
+    leave("INCR sold,FROBNICATE sold");
+    refuses(&mut promote(&[]), "give --accept-loss");
+    assert!(succeeds(&mut promote(&["--accept-loss"])).contains("keys of different times"));
+    assert_eq!(in_database(&pair.address, "15").call(&["DBSIZE"]), Reply::Integer(0));
+
+    leave("INCR sold,FROBNICATE sold");
+    tell(&pair.pool, each("SET seat free"));
+    Mirror::start(&pair.pool, &pair.address, &["--replace"]).stop();
+    pair.assert_equal();
 }
 
 #[test]

@@ -93,6 +93,27 @@ impl Pair {
     fn assert_equal(&self) {
         assert_same(contents(&mut self.pool.redis()), contents(&mut self.theirs()));
     }
+
+    #[track_caller]
+    fn assert_equal_in(&self, databases: &[&str]) {
+        let addresses = [self.pool.node("gateway0").addr, self.address.clone()];
+        for database in databases {
+            let [ours, theirs] = addresses.each_ref().map(|it| contents(&mut in_database(it, database)));
+            assert_same(ours, theirs);
+        }
+    }
+
+    /// In place of the peer, one that has more databases than a pool.
+    fn start_with_more_databases(&mut self) {
+        self.address = free_address();
+        self.start_server("wide", &self.address.clone(), &["--databases", "20"]);
+    }
+}
+
+fn in_database(address: &str, number: &str) -> Redis {
+    let mut redis = Redis::connect(address);
+    assert!(redis.call(&["SELECT", number]).is_ok());
+    redis
 }
 
 fn info(address: &str, section: &str) -> String {

@@ -54,10 +54,10 @@ impl Pair {
 impl<'a> Flat<'a> {
     /// For a call that lacks a site, or has a late one. It does without that if it can, and else waits for it.
     #[inline(never)]
-    pub(super) fn in_pair(mut self) -> Option<Flat<'a>> {
+    pub(super) fn pair_up(&mut self) -> Option<()> {
         let prompt = self.replicas();
         if prompt.len() < 3 {
-            return self.keep_to(prompt).map(|()| self);
+            return self.keep_to(prompt);
         }
         self.group.is_whole().then_some(())?;
         let timely = ReplicaSet::of(|it| prompt.contains(it) && self.lease(it).delay() < self.limit);
@@ -66,7 +66,7 @@ impl<'a> Flat<'a> {
         if !has_copies || self.keep_to(timely).is_none() {
             self.limit = Delay::Suspect;
         }
-        Some(self)
+        Some(())
     }
 
     /// Gives up the third site, if `two` are a quorum by themselves.

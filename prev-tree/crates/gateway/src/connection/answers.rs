@@ -1,0 +1,93 @@
+//! What becomes of a turn's replies: they are counted, and worded for the client's [library](crate::patience::library).
+
+use fabric::Time;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::Connection;
+use crate::cluster::CLUSTER_DOWN;
+use crate::execute::pipeline::Done;
+use crate::resp::reply::Reply;
+use crate::stats::activity::Finished;
+use crate::store::session::Muting;
+use crate::store::{Access, Store};
+
+pub struct Turn {
+    /// Its command was the only one in the pipeline.
+    pub is_last: bool,
+    pub may_block: bool,
+    pub began_at: Time,
+}
+
+impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
+    pub(super) fn answer(&mut self, replies: Vec<Reply>, turn: Turn) {
+        let Store { worker, turn_wrote, .. } = &self.session.store;
+        let (is_memory_ample, turn_wrote) = (worker.budget.is_ample(), turn_wrote.get());
+        let had_written = self.intake.may_pipeline_have_written();
+        self.intake.has_written |= turn_wrote && !replies.iter().all(Reply::is_unavailable);
+        // If all of the pipeline is sent again, nothing is applied twice.
+        let may_be_sent_again = !had_written && !self.intake.has_written && !self.pipeline.has_run_ahead();
+        let is_alone = turn.is_last
+            && self.intake.backlog.is_empty()
+            && self.intake.input.is_between_requests()
+            && !had_written;
+        let mut has_ended = false;
+        for reply in replies {
+            let done = self.pipeline.finish(reply);
+            self.record(&done);
+            let access = if done.writes.unwrap_or(turn_wrote) { Access::Write } else { Access::Read };
+            let mut reply = self.redirector.reword(done.reply);
+            if has_ended {
+                continue;
+            } else if matches!(reply, Reply::Error(_)) {
+                if self.must_close_at(&reply, may_be_sent_again, &turn) {
+                    (has_ended, self.session.quitting) = (true, true);
+                    continue;
+                } else if may_be_sent_again && self.says_loading(&reply, &turn) {
+                    // It sends all again, so nothing behind this may run.
+                    (has_ended, self.session.quitting, reply) = (true, true, reply.as_loading());
+                } else if is_alone && access == Access::Read {
+                    reply = self.reword_for_phpredis(reply);
+                }
+            }
+            if !self.session.muting.takes_reply() || matches!(reply, Reply::Several(_)) {
+                self.output.push(reply, self.session.protocol, access, is_memory_ample);
+            }
+        }
+    }
+
+    fn record(&self, done: &Done) {
+        let Store { worker, task, .. } = &self.session.store;
+        let (took, client) = (self.now - done.arrived_at.max(task.unblocked_at.get()), self.session.client());
+        let finished = Finished { label: &done.label, reply: &done.reply, client, took, now: self.now };
+        worker.recorder.record(&worker.shared.activity, &*worker.host, finished);
+        worker.meters.record(done.writes, took, &done.reply);
+    }
+
+    /// Whether the client is told of an `error` by the end of its connection instead.
+    fn must_close_at(&self, error: &Reply, may_be_sent_again: bool, turn: &Turn) -> bool {
+        // Clients send a blocking command again when its connection closes. An error would end many a worker.
+        let is_blocked_at_stop = turn.may_block && *error == Reply::STOPPING && may_be_sent_again;
+        // A client that takes no replies counts on its commands. And if CLIENT REPLY is refused, it expects other replies.
+        let may_be_muted = self.session.muting != Muting::Nothing || self.intake.habits.changes_replies;
+        let is_failure = error.is_unavailable_or_unknown() || *error == client::Error::Full.into();
+        is_blocked_at_stop || (may_be_muted && is_failure)
+    }
+
+    fn says_loading(&self, error: &Reply, turn: &Turn) -> bool {
+        // To have too many calls in flight is no outage, even just after one.
+        if !error.is_unavailable() || *error == client::Error::Busy.into() {
+            return false;
+        }
+        let worker = &self.session.store.worker;
+        let is_in_outage = worker.keys_out_at.get().is_some_and(|at| at + 2 * worker.tick >= turn.began_at);
+        is_in_outage && self.intake.habits.needs_loading_in_outage()
+    }
+
+    /// For the error of a read that is all of its pipeline.
+    fn reword_for_phpredis(&mut self, error: Reply) -> Reply {
+        let habits = &self.intake.habits;
+        let is_refused = error.is_unavailable() || error == CLUSTER_DOWN;
+        self.session.quitting |= is_refused && habits.must_reconnect_after_refusal();
+        if error.is_unavailable() && habits.needs_cluster_down() { error.as_cluster_down() } else { error }
+    }
+}

@@ -1,0 +1,81 @@
+//! Sends one command where it belongs.
+
+use crate::commands::{Action, Request, config, info, inspect, keyspace, local, pubsub};
+use crate::execute;
+use crate::execute::transaction::Transaction;
+use crate::execute::{blocking, script_command};
+use crate::lua::script_cache::CacheDraft;
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::request::is_of_skipped_watch;
+use crate::store::session::Session;
+
+/// Runs one command to its end. Those that wait are boxed, so that the others need not make room for them.
+pub async fn run(
+    session: &mut Session,
+    transaction: &mut Transaction,
+    request: Result<Request, Reply>,
+) -> Answer {
+    let request = match request {
+        Ok(request) => request,
+        Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
+        Err(error) if is_of_skipped_watch(&error) => return Err(transaction.refuse_watch(error)),
+        Err(error) => return Err(transaction.spoil(error)),
+    };
+    let name = request.command.name;
+    if !session.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
+        return Err(if name == "exec" { transaction.abort(local::NO_AUTH) } else { local::NO_AUTH });
+    }
+    if session.is_subscriber() {
+        pubsub::check_allowed_to_subscriber(name)?;
+    }
+    let answer = match request.command.action {
+        Action::Multi => transaction.begin(),
+        Action::Exec => Box::pin(transaction.exec(session)).await,
+        Action::Discard => transaction.discard(),
+        Action::Watch => Box::pin(transaction.watch(&session.store, &request.words[1..])).await,
+        Action::Reset => {
+            session.reset();
+            *transaction = Transaction::default();
+            Ok(Reply::Status("RESET"))
+        }
+        _ if transaction.is_open() && name != "quit" => transaction.enqueue(request),
+        Action::Unwatch => transaction.unwatch(),
+        Action::Keyed { .. } => match request.wait() {
+            Some(wait) => Box::pin(blocking::run(session, request, wait)).await,
+            None => Box::pin(execute::alone(&session.store, &request.bound())).await,
+        },
+        Action::Scripts => {
+            let (store, mut cache) = (&session.store, CacheDraft::default());
+            script_command::run(store, &mut cache, &request.words, store.worker.now())
+                .await
+                .inspect(|_| cache.commit())
+        }
+        Action::Local(_) if name == "client" && request.words[1].eq_ignore_ascii_case(b"unblock") => {
+            let (client, how) = inspect::whom_to_unblock(&request.words)?;
+            Ok(Box::pin(session.shared().mesh.waiters.unblock(client, how)).await.into())
+        }
+        Action::Local(_) if name == "info" => {
+            Box::pin(info::with_fresh_key_count(session, &request.words)).await
+        }
+        Action::Local(_) if name == "config" => {
+            Box::pin(config::for_whole_pool(session, &request.words)).await
+        }
+        Action::Local(run) => {
+            if name.ends_with("unsubscribe") && session.subscription.is_some() {
+                // It first hands out the messages that wait.
+                let worker = &session.store.worker;
+                worker.host.timeout(worker.timeout, worker.shared.mesh.until_sure(&*worker.host)).await;
+            }
+            local::check_guess(session, name, &request.words).await?;
+            run(session, &request.words)
+        }
+        Action::Keyspace(walk) => Box::pin(keyspace::walk(session, walk, &request.words)).await,
+        Action::Publish => {
+            Ok(Box::pin(pubsub::publish(&session.store, [&request.words[..]].into_iter())).await.remove(0))
+        }
+    };
+    if std::mem::take(&mut session.has_unconfirmed_subscriptions) {
+        return Box::pin(pubsub::confirm(session, name, answer)).await;
+    }
+    answer
+}

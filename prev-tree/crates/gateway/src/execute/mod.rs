@@ -1,0 +1,214 @@
+//! Turns commands on keys into calls of the [`Store`].
+
+pub(crate) mod blocking;
+pub(crate) mod dispatch;
+pub(crate) mod helper_job;
+pub(crate) mod key_search;
+pub(crate) mod pipeline;
+pub(crate) mod read_batch;
+pub(crate) mod script_batch;
+pub(crate) mod script_command;
+pub(crate) mod slow_lane;
+pub(crate) mod transaction;
+
+use std::collections::HashMap;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::internal::Sight;
+use client::{Error, Expiry, Increment, ValueKind};
+use fabric::Time;
+
+use smallvec::SmallVec;
+
+use crate::commands::{Request, needs_of, strings};
+use crate::draft::Draft;
+use crate::resp::reply::{Answer, Reply};
+use crate::store::{Access, Footprint, Store, distinct};
+
+/// A fold takes no further command into an update that has used this much.
+pub const FOLD_BYTES: usize = 512 << 10;
+
+/// The positions of the keys that have one tag.
+pub type Group = SmallVec<[usize; 2]>;
+
+/// The positions of `keys`, grouped by tag. Both the groups and their members keep their order.
+pub fn group_by_tag<'a>(keys: impl Iterator<Item = &'a Bytes>) -> Vec<Group> {
+    let mut group_of = HashMap::with_capacity(keys.size_hint().0);
+    let mut groups: Vec<Group> = Vec::with_capacity(keys.size_hint().0);
+    for (position, key) in keys.enumerate() {
+        let group = *group_of.entry(client::tag(key)).or_insert(groups.len());
+        groups.resize_with(groups.len().max(group + 1), Group::new);
+        groups[group].push(position);
+    }
+    groups
+}
+
+/// Runs any command on keys, atomically. The commonest have a call of their own, which is cheaper than
+/// an update, and which the server can combine with other clients' calls on a hot key.
+pub async fn alone(store: &Store, request: &Request) -> Answer {
+    match (request.command.name, &request.words[..]) {
+        ("get", [_, key]) => return Ok(store.find(key).await?.item().into()),
+        ("mget", [_, key]) => {
+            let string = store.find(key).await?.item().filter(|item| item.kind == ValueKind::STRING);
+            return Ok(Reply::Array(vec![string.into()]));
+        }
+        // Only an update sends keyspace events.
+        _ if store.worker.shared.mesh.events().are_on() => {}
+        ("del" | "unlink", [_, key]) => return Ok(store.delete(key).await?.into()),
+        (name @ "set", words @ [_, key, value, ..])
+        | (name @ ("setex" | "psetex"), words @ [_, key, _, value]) => {
+            let plain = if name == "set" { strings::plain_set } else { strings::plain_set_expiring };
+            if let Some(server) = store.worker.server()
+                && let Some(expiry) = plain(words, server.latest_ms())
+            {
+                store.put(key, value.clone(), expiry).await?;
+                return Ok(Reply::OK);
+            }
+        }
+        ("incr" | "decr" | "incrby" | "decrby", words @ [_, key, ..]) => {
+            match store.increment(key, strings::step(words)?).await? {
+                Increment::Done(sum) => return Ok(Reply::Integer(sum)),
+                Increment::OutOfBounds(_) => return Err(Reply::OVERFLOW),
+                // It has changed nothing, and an update tells a hash from a string that is no number.
+                Increment::NotANumber => {}
+            }
+        }
+        _ => {}
+    }
+    Box::pin(in_own_update(store, request)).await
+}
+
+async fn in_own_update(store: &Store, request: &Request) -> Answer {
+    if request.may_use_other_keys() {
+        return Box::pin(script(store, request, None)).await;
+    }
+    let (needs, owned) = (needs_of(std::slice::from_ref(request)), request.clone());
+    store.update_any(needs, &distinct(request.keys()), None, move |draft| owned.apply(draft)).await
+}
+
+/// If it has been tried already, its time runs from `waited_since`.
+pub async fn script(store: &Store, request: &Request, waited_since: Option<Time>) -> Answer {
+    let (requests, keys) = (Arc::from([request.clone()]), distinct(request.keys()));
+    Ok(slow_lane::run(store, &requests, &keys, needs_of(&requests), waited_since, |_| Ok(()))
+        .await?
+        .remove(0))
+}
+
+/// Runs one or more of the first commands, which are on one tag, in their order and in as few calls as it can. It
+/// begins no further call once the replies have `bytes_max`, or have waited for long.
+pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Vec<Reply> {
+    let goes_on = |replies: &Vec<Reply>| {
+        replies.is_empty()
+            || (replies.footprint_bytes() < bytes_max && !store.is_turn_long() && !store.account.is_evicted())
+    };
+    let mut replies = Vec::with_capacity(requests.len());
+    while requests.len() - replies.len() > 1 && goes_on(&replies) {
+        let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
+        let leading = if are_gets_and_sets(rest) && !store.worker.shared.mesh.events().are_on() {
+            Box::pin(gets_and_sets(store, rest, bytes_max)).await
+        } else {
+            Box::pin(in_one_update(store, rest)).await
+        };
+        match leading {
+            // The first is a script that is slow, or uses other keys.
+            Ok(leading) if leading.is_empty() => {
+                replies.push(Reply::of(Box::pin(script(store, &rest[0], Some(began_at))).await))
+            }
+            Ok(leading) => replies.extend(leading),
+            // The pool did not answer, and would not answer the rest either.
+            Err(error) if error.is_unavailable_or_unknown() => {
+                replies.extend(rest.iter().map(|request| error_of_fold(request, &error)))
+            }
+            // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
+            Err(_) => break,
+        }
+    }
+    while let Some(request) = requests.get(replies.len())
+        && goes_on(&replies)
+    {
+        replies.push(Reply::of(alone(store, request).await));
+    }
+    replies
+}
+
+/// A read changes nothing, whatever became of the writes beside it.
+pub fn error_of_fold(request: &Request, error: &Reply) -> Reply {
+    let is_certain = request.writes() == Some(false) && *error == Error::Unknown.into();
+    if is_certain { Error::Unavailable.into() } else { error.clone() }
+}
+
+/// Answers some of the first commands.
+async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>, Reply> {
+    let owned: Arc<[Request]> = requests.into();
+    let apply_leading = move |draft: &mut Draft| {
+        let spent_before = draft.spent_bytes();
+        let mut replies = Vec::with_capacity(owned.len());
+        for request in owned.iter() {
+            match request.apply(draft) {
+                Reply::Deferred => break,
+                reply => replies.push(reply),
+            }
+            if draft.spent_bytes() - spent_before >= FOLD_BYTES {
+                break;
+            }
+        }
+        replies
+    };
+    store.update(needs_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
+}
+
+fn are_gets_and_sets(requests: &[Request]) -> bool {
+    requests.iter().all(|Request { command, words, .. }| {
+        matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
+    })
+}
+
+/// Answers one or more of the first commands, which are GETs and bare SETs of one key. Those need no update,
+/// which on a hot key would race with every other server. The GETs before the first SET share a get. From that
+/// SET on, all take effect together with a put of the last value.
+async fn gets_and_sets(store: &Store, requests: &[Request], bytes_max: usize) -> Result<Vec<Reply>, Reply> {
+    let key = &requests[0].words[1];
+    let value_set_by = |request: &Request| request.words.get(2).cloned();
+    let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
+    if leading_gets > 0 {
+        let reply = Reply::from(store.find(key).await?.item());
+        let fitting = bytes_max.div_ceil(reply.footprint_bytes());
+        return Ok(vec![reply; leading_gets.min(fitting)]);
+    }
+    let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
+    store.put(key, last_value, Expiry::Never).await?;
+    let mut current = Reply::Nil;
+    let reply_to = |request| match value_set_by(request) {
+        Some(value) => {
+            current = Reply::Bulk(value);
+            Reply::OK
+        }
+        None => current.clone(),
+    };
+    Ok(requests.iter().map(reply_to).collect())
+}
+
+/// The reply to a read of one key, and where it was found.
+pub struct Witnessed {
+    pub reply: Reply,
+    pub sight: Sight,
+}
+
+impl Footprint for Witnessed {
+    fn footprint_bytes(&self) -> usize {
+        self.reply.footprint_bytes()
+    }
+}
+
+pub async fn read(store: &Store, request: &Request) -> Result<Witnessed, Reply> {
+    if request.command.name == "get" {
+        let (found, sight) = store.find_and(&request.words[1], client::Server::sight).await?;
+        return Ok(Witnessed { sight, reply: found.item().into() });
+    }
+    let owned = request.clone();
+    let read =
+        move |draft: &mut Draft| Witnessed { reply: owned.apply(draft), sight: draft.sight(&owned.words[1]) };
+    Box::pin(store.update(Access::Read.into(), request.keys(), read)).await
+}

@@ -1,0 +1,491 @@
+//! Runs a connection's waiting commands as concurrently as their order allows.
+//!
+//! Under [`Order::Strict`], every command takes effect at an instant no earlier than that of the command
+//! before it, so no client can tell the pipeline from one command at a time. Each **turn** begins after
+//! the last has ended, and is one of these:
+//!
+//! - A **fold**: neighbouring commands on one tag run in order inside one update.
+//! - A **read batch**: neighbouring reads run at once, and [`read_batch`] proves that they took effect in order.
+//! - Neighbouring PUBLISHes, whose messages travel together.
+//! - A [`script_batch`].
+//! - Any other command, by itself.
+//!
+//! Writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use client::internal::Watermark;
+use fabric::Time;
+use futures::future::join_all;
+use smallvec::SmallVec;
+
+use crate::args::Order;
+use crate::commands::keyspace::Walk;
+use crate::commands::{Action, Request, pubsub};
+use crate::execute;
+use crate::execute::read_batch::{self, Read};
+use crate::execute::transaction::Transaction;
+use crate::execute::{dispatch, script_batch};
+use crate::limits::backlog::Refused;
+use crate::limits::budget::RESERVE_BYTES;
+use crate::resp::reply::Reply;
+use crate::resp::request::is_of_skipped_watch;
+use crate::resp::words::footprint_bytes;
+use crate::stats::activity::Label;
+use crate::store::session::Session;
+use crate::store::{Access, Store};
+
+const COMMANDS_MAX: usize = 256;
+const HELD_BYTES_MAX: usize = 1 << 20;
+/// While memory is short it holds no more than this, or one command.
+const SHORT_BYTES_MAX: usize = RESERVE_BYTES / 4;
+const ENTRY_BYTES: usize = size_of::<Waiting>() + size_of::<Arrival>();
+/// Refusing a command of up to this much would save no memory to speak of.
+const SMALL_REQUEST_BYTES: usize = 1 << 10;
+const FOLD_MAX: usize = 64;
+const WINDOW_MIN: usize = 4;
+const WINDOW_START: usize = 16;
+/// Shared among a thread's busy pipelines, so that deep ones cannot use up the server's calls.
+const THREAD_WINDOW: usize = 2048;
+/// The window shrinks until the values read in one turn come to about this much.
+const TURN_BYTES: usize = 1 << 20;
+
+pub const OVERLOADED: Reply =
+    Reply::fixed_error("UNAVAILABLE this gateway is overloaded; nothing was changed, try again later");
+pub const TOO_FAR_AHEAD: Reply = Reply::fixed_error(
+    "UNAVAILABLE the pipeline is longer than this gateway can hold; nothing was changed, send this command again",
+);
+
+/// A reply, and what the metrics want to know of its command.
+pub struct Done {
+    pub reply: Reply,
+    pub writes: Option<bool>,
+    pub arrived_at: Time,
+    pub label: Label,
+}
+
+struct Waiting {
+    /// Or its reply, if it has been refused, or has run ahead of its turn.
+    request: Result<Request, Reply>,
+    /// Which word is its only key. Each turn asks this and the next of many commands.
+    key_at: Option<u32>,
+    is_timeless_read: bool,
+    watermark: Cell<Option<Watermark>>,
+}
+
+impl Waiting {
+    fn new(request: Result<Request, Reply>) -> Waiting {
+        let valid = request.as_ref().ok();
+        let key_at = valid.and_then(|it| it.words.element_offset(it.only_key()?)).map(|place| place as u32);
+        let is_timeless_read = valid.is_some_and(Request::is_timeless_read);
+        Waiting { request, key_at, is_timeless_read, watermark: Cell::new(None) }
+    }
+
+    fn only_key(&self) -> Option<&Bytes> {
+        Some(&self.request.as_ref().ok()?.words[self.key_at? as usize])
+    }
+
+    fn tag(&self) -> Option<&[u8]> {
+        self.only_key().map(|key| client::tag(key))
+    }
+
+    fn as_publish(&self) -> Option<&[Bytes]> {
+        let request = self.request.as_ref().ok()?;
+        matches!(request.command.action, Action::Publish).then_some(&request.words)
+    }
+
+    fn as_read(&self) -> Option<Read<'_>> {
+        let request = self.request.as_ref().ok()?;
+        self.is_timeless_read.then_some(Read { request, watermark: &self.watermark })
+    }
+}
+
+/// What is remembered of a command until it has its reply.
+struct Arrival {
+    writes: Option<bool>,
+    at: Time,
+    /// Before any wait in the backlog.
+    came_at: Time,
+    label: Label,
+    bytes: usize,
+}
+
+pub struct Pipeline {
+    waiting: VecDeque<Waiting>,
+    arrivals: VecDeque<Arrival>,
+    held_bytes: usize,
+    /// How many commands one turn may have in flight.
+    window: usize,
+    /// How many the present turn has memory for. That is at most the window.
+    calls_max: usize,
+    /// How many of the first commands are overdue (see [`Store`]), and since when.
+    overdue_count: usize,
+    overdue_since: Time,
+    transaction: Transaction,
+    /// Under [`Order::Key`], some of this many first commands have run already.
+    begun_count: usize,
+    /// The last batch of reads had no room for its first value, so that read now runs by itself.
+    is_cramped: bool,
+    /// Whether it has ever been given a command that writes. Until then, all may be sent twice without harm.
+    pub has_had_write: bool,
+}
+
+impl Pipeline {
+    pub fn new() -> Pipeline {
+        Pipeline {
+            waiting: VecDeque::new(),
+            arrivals: VecDeque::new(),
+            held_bytes: 0,
+            window: WINDOW_START,
+            calls_max: 1,
+            overdue_count: 0,
+            overdue_since: Time::ZERO,
+            transaction: Transaction::default(),
+            begun_count: 0,
+            is_cramped: false,
+            has_had_write: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn has_one_command(&self) -> bool {
+        self.waiting.len() == 1
+    }
+
+    /// Whether the first command names keys.
+    pub fn is_next_for_pool(&self) -> bool {
+        self.arrivals.front().is_some_and(|first| first.writes.is_some())
+    }
+
+    /// Whether the first command may wait for other clients.
+    pub fn may_next_block(&self) -> bool {
+        let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
+        first.is_some_and(|request| request.wait().is_some())
+    }
+
+    /// About when the first command was read.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.arrivals.front().map(|first| first.came_at)
+    }
+
+    /// The first key of the first command.
+    pub fn next_key(&self) -> Option<&Bytes> {
+        self.waiting.front()?.request.as_ref().ok()?.keys().next()
+    }
+
+    /// About how many more commands it takes.
+    pub fn free_places(&self, is_memory_ample: bool) -> usize {
+        let bytes_max = if is_memory_ample { HELD_BYTES_MAX } else { SHORT_BYTES_MAX };
+        let places = bytes_max.saturating_sub(self.held_bytes) / ENTRY_BYTES;
+        places.min(COMMANDS_MAX).saturating_sub(self.waiting.len())
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes + self.waiting.capacity() * ENTRY_BYTES + self.transaction.held_bytes()
+    }
+
+    /// The part of that which no refusal can free, because of commands that have run ahead.
+    pub fn owed_bytes(&self) -> usize {
+        let begun = self.arrivals.iter().take(self.begun_count);
+        let owed_bytes = |(arrival, waiting): (&Arrival, &Waiting)| {
+            let has_written = waiting.request.is_err() && arrival.writes == Some(true);
+            ENTRY_BYTES + if has_written { arrival.bytes } else { arrival.bytes.min(SMALL_REQUEST_BYTES) }
+        };
+        begun.zip(&self.waiting).map(owed_bytes).sum()
+    }
+
+    pub fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+        self.arrivals.shrink_to_fit();
+    }
+
+    /// If a command is `overdue`, so are all before it.
+    pub fn push(&mut self, request: Result<Request, Reply>, now: Time, came_at: Time, overdue: bool) {
+        let writes = request.as_ref().ok().and_then(Request::writes);
+        let has_effect =
+            |it: &Request| matches!(it.command.action, Action::Keyspace(Walk::Flush) | Action::Publish);
+        self.has_had_write |= writes == Some(true) || request.as_ref().is_ok_and(has_effect);
+        let bytes = bytes_of(&request);
+        self.held_bytes += bytes;
+        if overdue {
+            self.overdue_count = self.waiting.len() + 1;
+        }
+        let label = request.as_ref().map_or(Label::INVALID, Request::label);
+        self.arrivals.push_back(Arrival { writes, at: now, came_at, label, bytes });
+        self.waiting.push_back(Waiting::new(request));
+    }
+
+    /// Nothing may be waiting, for the transaction changes at once.
+    pub fn push_refused(&mut self, refused: Refused, error: &Reply, now: Time) {
+        self.transaction.pass_over(&refused);
+        for place in 0..refused.count {
+            let is_multi = refused.multi_at == Some(place);
+            self.push(
+                if is_multi { Request::new(vec!["MULTI".into()]) } else { Err(error.clone()) },
+                now,
+                now,
+                false,
+            );
+        }
+    }
+
+    /// Refuses the large commands that wait, and a large transaction that is open. Returns whether a write was among them.
+    pub fn refuse_large(&mut self) -> bool {
+        let mut refuses_write = self.transaction.held_bytes() > SHORT_BYTES_MAX;
+        if refuses_write {
+            self.transaction.give_memory_back();
+        }
+        for (waiting, arrival) in self.waiting.iter_mut().zip(&mut self.arrivals) {
+            if let Ok(request) = &waiting.request
+                && matches!(
+                    request.command.action,
+                    Action::Keyed { .. } | Action::Local(_) | Action::Scripts | Action::Publish
+                )
+                && arrival.bytes > SMALL_REQUEST_BYTES
+            {
+                refuses_write |= arrival.writes == Some(true);
+                *waiting = Waiting::new(Err(Reply::NO_MEMORY));
+                self.held_bytes -= std::mem::take(&mut arrival.bytes);
+            }
+        }
+        self.shrink();
+        refuses_write
+    }
+
+    /// Takes out the commands that wait, to be refused. It keeps those before one that has run ahead, and the first if
+    /// that is small. So a turn comes, however often this is called.
+    pub fn refuse_waiting(&mut self) -> Refused {
+        let is_first_small = self.arrivals.front().is_some_and(|first| first.bytes <= SMALL_REQUEST_BYTES);
+        self.refuse_after(is_first_small.into())
+    }
+
+    /// Takes out all but the first `count` commands, and those before one that has run ahead.
+    pub fn refuse_after(&mut self, count: usize) -> Refused {
+        let kept_count = self.begun_count.max(count);
+        let mut refused = Refused::default();
+        for waiting in self.waiting.drain(kept_count..) {
+            refused.add(waiting.request.as_ref().map(|request| &request.words[..]));
+        }
+        self.held_bytes -= self.arrivals.drain(kept_count..).map(|arrival| arrival.bytes).sum::<usize>();
+        self.overdue_count = self.overdue_count.min(kept_count);
+        self.shrink();
+        refused
+    }
+
+    /// Puts an error in the place of each large reply to a command with this `access` that has run ahead.
+    pub fn drop_replies(&mut self, access: Access) {
+        for (waiting, arrival) in self.waiting.iter_mut().zip(&mut self.arrivals).take(self.begun_count) {
+            if let Err(reply) = &mut waiting.request
+                && !reply.is_small()
+                && arrival.writes == Some(access == Access::Write)
+            {
+                *reply = access.error_for_dropped_reply();
+                self.held_bytes -= std::mem::take(&mut arrival.bytes);
+            }
+        }
+    }
+
+    pub fn mark_overdue(&mut self, now: Time) {
+        self.overdue_count = self.waiting.len();
+        self.overdue_since = now;
+    }
+
+    /// Present if the commands of the next turn are overdue.
+    pub fn overdue_since(&self) -> Option<Time> {
+        (self.overdue_count > 0).then_some(self.overdue_since)
+    }
+
+    /// Runs some of the first commands, and returns their replies in order. Each must be [finished](Pipeline::finish).
+    pub async fn turn(&mut self, session: &mut Session) -> Vec<Reply> {
+        let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
+        self.window = self.window.min(THREAD_WINDOW / Rc::strong_count(busy)).max(WINDOW_MIN);
+        let _busy = (!may_block).then(|| busy.clone());
+        let goes_to_pool = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
+        let spare_calls = if std::mem::take(&mut self.is_cramped) || runs_alone {
+            0
+        } else {
+            self.window.min(self.waiting.len()) - 1
+        };
+        self.calls_max = 1 + session.store.account.take_spare_calls(spare_calls);
+        let replies = if goes_to_pool && let count @ 1.. = self.leading_refusals() {
+            Vec::from_iter(self.waiting.drain(..count).filter_map(|waiting| waiting.request.err()))
+        } else if runs_alone && goes_to_pool && self.waiting[0].as_publish().is_some() {
+            let commands = self.candidates(COMMANDS_MAX).map_while(Waiting::as_publish);
+            let replies = Box::pin(pubsub::publish(&session.store, commands)).await;
+            self.waiting.drain(..replies.len());
+            replies
+        } else if runs_alone
+            && goes_to_pool
+            && let count @ 2.. = self.leading_scripts()
+        {
+            let requests = Vec::from_iter(self.take(count));
+            let replies = Box::pin(script_batch::run(&session.store, &requests)).await;
+            self.put_back(requests, replies.len());
+            replies
+        } else if runs_alone {
+            let first = self.waiting.pop_front().expect("a command is waiting");
+            vec![match first.request {
+                Err(reply) if self.begun_count > 0 => reply,
+                request => Reply::of(Box::pin(dispatch::run(session, &mut self.transaction, request)).await),
+            }]
+        } else if session.shared().order == Order::Key {
+            Box::pin(self.fold_each_tag(&session.store)).await
+        } else {
+            let on_tag = |waiting: &&Waiting| waiting.tag() == self.waiting[0].tag();
+            let foldable = 1 + self.candidates(FOLD_MAX).skip(1).take_while(on_tag).count();
+            let reads = self.candidates(self.calls_max.min(foldable + 1)).map_while(Waiting::as_read).count();
+            if reads > foldable {
+                self.read_batch(&session.store).await
+            } else {
+                self.fold(&session.store, foldable).await
+            }
+        };
+        self.overdue_count = self.overdue_count.saturating_sub(replies.len());
+        self.begun_count = self.begun_count.saturating_sub(replies.len());
+        replies
+    }
+
+    pub fn finish(&mut self, reply: Reply) -> Done {
+        let arrival = self.arrivals.pop_front().expect("a reply has a command");
+        self.held_bytes -= arrival.bytes;
+        Done { reply, writes: arrival.writes, arrived_at: arrival.at, label: arrival.label }
+    }
+
+    /// Whether a command that waits has run already.
+    pub fn has_run_ahead(&self) -> bool {
+        self.begun_count > 0
+    }
+
+    /// Up to `count` of the first commands. Those that are overdue never share a turn with those that are not.
+    fn candidates(&self, count: usize) -> impl Iterator<Item = &Waiting> {
+        self.waiting.iter().take(if self.overdue_count > 0 { count.min(self.overdue_count) } else { count })
+    }
+
+    /// How many of the first commands have been refused unrun. They must cost little, so they share a turn.
+    fn leading_refusals(&self) -> usize {
+        // The transaction must hear of a WATCH that was skipped.
+        let is_refusal = |error: &Reply| error.is_unavailable() && !is_of_skipped_watch(error);
+        let is_refused = |it: &&Waiting| it.request.as_ref().is_err_and(is_refusal);
+        if self.begun_count > 0 { 0 } else { self.waiting.iter().take_while(is_refused).count() }
+    }
+
+    fn leading_reads(&self) -> SmallVec<[Read<'_>; WINDOW_START]> {
+        self.candidates(self.calls_max).map_while(Waiting::as_read).collect()
+    }
+
+    /// How many of the first commands can share a [`script_batch`].
+    fn leading_scripts(&self) -> usize {
+        let requests = || self.candidates(script_batch::SCRIPTS_MAX).map_while(|it| it.request.as_ref().ok());
+        let Some(key) = requests().next().and_then(script_batch::first_key) else { return 0 };
+        requests().take_while(|request| script_batch::first_key(request) == Some(key)).count()
+    }
+
+    /// Undoes [`Pipeline::take`] for all but the first `answered`.
+    fn put_back(&mut self, requests: Vec<Request>, answered: usize) {
+        for request in requests.into_iter().skip(answered).rev() {
+            self.waiting.push_front(Waiting::new(Ok(request)));
+        }
+    }
+
+    /// Binds their scripts in their order, so all must be taken before any runs.
+    fn take(&mut self, count: usize) -> impl Iterator<Item = Request> {
+        self.waiting.drain(..count).map(|waiting| waiting.request.expect("it has a key").bound())
+    }
+
+    async fn fold(&mut self, store: &Store, count: usize) -> Vec<Reply> {
+        let requests = Vec::from_iter(self.take(count));
+        let replies = {
+            let fold = pin!(execute::folded(store, &requests, store.turn_reply_bytes_max()));
+            read_batch::prepare(store, &self.leading_reads(), fold).await
+        };
+        self.put_back(requests, replies.len());
+        replies
+    }
+
+    async fn read_batch(&mut self, store: &Store) -> Vec<Reply> {
+        let reads = self.leading_reads();
+        let count = reads.len();
+        let replies = read_batch::run(store, &reads, store.turn_reply_bytes_max()).await;
+        drop(reads);
+        self.is_cramped = replies.is_empty();
+        self.waiting.drain(..replies.len());
+        if replies.len() < count {
+            // Among keys that change, reads far ahead would be repeated many times.
+            self.window = self.window.min(2 * replies.len()).max(WINDOW_MIN);
+        } else if count == self.window {
+            self.widen(&replies);
+        }
+        replies
+    }
+
+    /// A turn under [`Order::Key`]: one fold for each tag, all at once. If one ends early, the replies behind its
+    /// next command wait in their commands' places.
+    async fn fold_each_tag(&mut self, store: &Store) -> Vec<Reply> {
+        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::only_key));
+        let count = groups.iter().map(execute::Group::len).sum();
+        let mut requests: Vec<_> = self.take(count).map(Some).collect();
+        let bytes_max = store.turn_reply_bytes_max();
+        let folds = groups.iter().map(|group| {
+            let requests = Vec::from_iter(group.iter().filter_map(|&at| requests[at].take()));
+            async move {
+                let replies = execute::folded(store, &requests, bytes_max).await;
+                let left_over = requests.into_iter().skip(replies.len());
+                replies.into_iter().map(Err).chain(left_over.map(Ok))
+            }
+        });
+        let mut outcomes = vec![Err(Reply::Nil); count];
+        for (&position, outcome) in groups.iter().flatten().zip(join_all(folds).await.into_iter().flatten()) {
+            outcomes[position] = outcome;
+        }
+        let answered = outcomes.iter().take_while(|outcome| outcome.is_err()).count();
+        for (position, outcome) in (answered..count).zip(outcomes.drain(answered..)).rev() {
+            let bytes = bytes_of(&outcome);
+            self.held_bytes =
+                self.held_bytes + bytes - std::mem::replace(&mut self.arrivals[position].bytes, bytes);
+            if outcome.is_err() {
+                self.begun_count = self.begun_count.max(position + 1);
+            }
+            self.waiting.push_front(Waiting::new(outcome));
+        }
+        let replies = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
+        if answered == self.window {
+            self.widen(&replies);
+        }
+        replies
+    }
+
+    /// After a whole window has been answered: doubles it, as far as the size of these replies allows.
+    fn widen(&mut self, replies: &[Reply]) {
+        let fitting = replies.len() * TURN_BYTES / replies.iter().map(Reply::footprint_bytes).sum::<usize>();
+        self.window = fitting.min(2 * self.window).clamp(WINDOW_MIN, COMMANDS_MAX);
+    }
+}
+
+fn bytes_of(request: &Result<Request, Reply>) -> usize {
+    request.as_ref().map_or_else(Reply::footprint_bytes, |request| footprint_bytes(&request.words))
+}
+
+#[test]
+fn a_watch_that_was_skipped_for_want_of_memory_shares_no_turn_with_other_refusals() {
+    use crate::resp::request::{Parsed, Parser};
+
+    let mut parser = Parser::default();
+    _ = parser.next(&mut &b"*2\r\n$5\r\nWATCH\r\n"[..], true);
+    assert!(parser.abandon());
+    let Ok(Some(Parsed::TooLarge(skipped))) = parser.next(&mut &b"$1\r\nk\r\n"[..], true) else {
+        panic!("it was not skipped")
+    };
+    let mut pipeline = Pipeline::new();
+    for error in [TOO_FAR_AHEAD, OVERLOADED, skipped, OVERLOADED] {
+        pipeline.push(Err(error), Time::ZERO, Time::ZERO, false);
+    }
+    assert_eq!(pipeline.leading_refusals(), 2);
+}

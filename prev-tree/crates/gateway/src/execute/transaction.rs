@@ -1,0 +1,321 @@
+//! WATCH, MULTI and EXEC. A transaction is one update, so it applies whole or not at all, and
+//! no lock is held while the client thinks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{ValueKind, Version};
+use fabric::Time;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::commands::scripts::Binding;
+use crate::commands::{Action, Request, check_subcommand, check_supported, local, needs_of};
+use crate::draft::Draft;
+use crate::execute::{Group, group_by_tag};
+use crate::execute::{script_command, slow_lane};
+use crate::limits::backlog::Refused;
+use crate::lua::script_cache::{CacheDraft, keep_source};
+use crate::resp::reply::{Answer, Reply};
+use crate::resp::request::fits;
+use crate::resp::words::footprint_bytes;
+use crate::store::session::Session;
+use crate::store::{Access, Footprint, Store, distinct};
+
+/// They all run without a pause, on a thread that other clients share.
+const COMMANDS_MAX: usize = 16_384;
+const WATCHES_MAX: usize = 256;
+/// WATCH reads this many tags at a time.
+const TAGS_AT_ONCE: usize = 8;
+/// The pauses between these tries come to 14 ms.
+const WITNESS_TRIES_MAX: u32 = 9;
+const WITNESS_PAUSE: Duration = Duration::from_micros(100);
+
+/// What WATCH has seen of a key.
+struct Witness {
+    version: Version,
+    /// Only its root tells a job's write from a command's, so EXEC must read that.
+    is_collection: bool,
+}
+
+impl Footprint for Witness {
+    fn footprint_bytes(&self) -> usize {
+        size_of::<Witness>()
+    }
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    watches: Watches,
+    /// Present between MULTI and EXEC.
+    queue: Option<Queue>,
+}
+
+#[derive(Default)]
+struct Watches {
+    witnesses: BTreeMap<Bytes, Witness>,
+    /// [`Shared::pools_left`](crate::shared::Shared::pools_left) before the first was read.
+    pools_left: Option<usize>,
+    held_bytes: usize,
+    /// What EXEC answers because a WATCH failed. A pipelining client has sent EXEC before it learns of that.
+    verdict: Option<Reply>,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: Vec<Request>,
+    words: usize,
+    held_bytes: usize,
+    spoiled: bool,
+    /// Redis would have refused one of its commands too.
+    is_faulty: bool,
+}
+
+impl Queue {
+    /// Drops the commands of a transaction that will not run. If it would in Redis, their scripts stay known.
+    fn empty(&mut self) {
+        let requests = std::mem::take(&mut self.requests);
+        requests.iter().filter(|_| !self.is_faulty).for_each(|request| keep_source(&request.words));
+        (self.words, self.held_bytes) = (0, 0);
+    }
+}
+
+impl Transaction {
+    pub fn is_open(&self) -> bool {
+        self.queue.is_some()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.watches.held_bytes + self.queue.as_ref().map_or(0, |queue| queue.held_bytes)
+    }
+
+    pub fn begin(&mut self) -> Answer {
+        if self.is_open() {
+            return Err(Reply::fixed_error("ERR MULTI calls can not be nested"));
+        }
+        self.queue = Some(Queue::default());
+        Ok(Reply::OK)
+    }
+
+    pub fn discard(&mut self) -> Answer {
+        self.queue.take().ok_or(Reply::fixed_error("ERR DISCARD without MULTI"))?;
+        self.unwatch()
+    }
+
+    /// Makes an open transaction's EXEC fail, because one of its commands was refused with `error`.
+    pub fn spoil(&mut self, error: Reply) -> Reply {
+        if let Some(queue) = &mut self.queue {
+            queue.spoiled = true;
+            queue.is_faulty |= error.is_wrong_arity();
+            queue.empty();
+        }
+        error
+    }
+
+    /// Makes the next EXEC fail, because a WATCH was refused with `error`.
+    pub fn refuse_watch(&mut self, error: Reply) -> Reply {
+        self.watches.verdict = Some(Reply::NilArray);
+        self.spoil(error)
+    }
+
+    /// An EXEC that is itself refused with `error` still ends the transaction and its watches, as in Redis.
+    pub fn abort(&mut self, error: Reply) -> Reply {
+        *self = Transaction::default();
+        error.of_exec()
+    }
+
+    /// Does to the transaction what `refused` commands would have done, except to let it succeed.
+    pub fn pass_over(&mut self, refused: &Refused) {
+        if refused.ends_transaction {
+            *self = Transaction::default();
+        }
+        if refused.watches {
+            self.watches.verdict = Some(Reply::NilArray);
+        }
+    }
+
+    /// Drops the watches, and the commands of an open transaction. The next EXEC is then refused.
+    pub fn give_memory_back(&mut self) {
+        if self.held_bytes() > 0 {
+            self.queue.iter_mut().for_each(Queue::empty);
+            self.watches = Watches { verdict: Some(Reply::NO_MEMORY), ..Watches::default() };
+        }
+    }
+
+    pub fn enqueue(&mut self, request: Request) -> Answer {
+        let queue = self.queue.as_mut().expect("a transaction is open");
+        queue.held_bytes += footprint_bytes(&request.words);
+        queue.words += request.words.len();
+        let checked = if let Action::Keyspace(_) = request.command.action {
+            Err(Reply::fixed_error("ERR Command not allowed inside a transaction"))
+        } else if queue.requests.len() == COMMANDS_MAX || !fits(queue.held_bytes, queue.words) {
+            Err(Reply::fixed_error("ERR a transaction holds at most 16384 commands and 16 MiB"))
+        } else {
+            check_subcommand(request.command.name, &request.words).and_then(|()| check_supported(&request))
+        };
+        queue.requests.push(request);
+        checked.map(|()| Reply::Status("QUEUED")).map_err(|error| self.spoil(error))
+    }
+
+    pub fn unwatch(&mut self) -> Answer {
+        self.watches = Watches::default();
+        Ok(Reply::OK)
+    }
+
+    pub async fn watch(&mut self, store: &Store, keys: &[Bytes]) -> Answer {
+        if self.is_open() {
+            return Err(Reply::fixed_error("ERR WATCH inside MULTI is not allowed"));
+        }
+        let watches = &mut self.watches;
+        watches.pools_left.get_or_insert(store.worker.shared.pools_left.load(Relaxed));
+        let keys = distinct(keys.iter().filter(|&key| !watches.witnesses.contains_key(key)));
+        if watches.witnesses.len() + keys.len() > WATCHES_MAX {
+            // Refusing at EXEC, and not here, leaves nothing behind on a pooled connection.
+            watches.verdict = Some(Reply::fixed_error("ERR at most 256 keys can be watched"));
+        } else {
+            let read_tag = async |group: Group| {
+                let keys = Vec::from_iter(group.into_iter().map(|position| keys[position].clone()));
+                let witnesses = read_witnesses(store, &keys).await?;
+                Ok(Vec::from_iter(keys.into_iter().zip(witnesses)))
+            };
+            let reads = stream::iter(group_by_tag(keys.iter())).map(read_tag).buffered(TAGS_AT_ONCE);
+            let witnesses: Result<_, Reply> = reads.try_concat().await;
+            let witnesses = witnesses.inspect_err(|_| watches.verdict = Some(Reply::NilArray))?;
+            watches.held_bytes += footprint_bytes(&keys) + keys.len() * size_of::<Witness>();
+            watches.witnesses.extend(witnesses);
+        }
+        Ok(Reply::OK)
+    }
+
+    pub async fn exec(&mut self, session: &mut Session) -> Answer {
+        let mut queue = self.queue.take().ok_or(Reply::fixed_error("ERR EXEC without MULTI"))?;
+        let Watches { witnesses, pools_left, verdict, .. } = std::mem::take(&mut self.watches);
+        let abort = Reply::fixed_error("EXECABORT Transaction discarded because of previous errors.");
+        if let Some(verdict) = queue.spoiled.then_some(abort).or(verdict) {
+            queue.empty();
+            return Err(verdict);
+        }
+        let (store, mut requests, mut cache) = (&session.store, queue.requests, CacheDraft::default());
+        let began_at = store.worker.now();
+        let bound = bind_scripts(store, &mut requests, &mut cache, began_at).await;
+        let requests: Arc<[Request]> = requests.into();
+        let outcome = async {
+            let on_scripts = bound?;
+            let waited_since = (!on_scripts.is_empty()).then_some(began_at);
+            Ok((
+                on_scripts.into_iter(),
+                update(store, &requests, witnesses, pools_left, waited_since).await?.into_iter(),
+            ))
+        };
+        let outcome = outcome.await;
+        match &outcome {
+            Ok(_) => cache.commit(),
+            Err(Reply::NilArray) => {}
+            Err(_) => keep_scripts(&requests, cache),
+        }
+        let (mut replies_on_scripts, mut replies_on_keys) = outcome?;
+        let mut replies = Vec::with_capacity(requests.len());
+        // The replies that an eviction takes back at once.
+        let mut large_places = Vec::new();
+        for request in requests.iter() {
+            let reply = match request.command.action {
+                _ if request.runs_on_draft() => replies_on_keys.next().expect("each has a reply"),
+                Action::Scripts => replies_on_scripts.next().expect("each has a reply"),
+                // It neither sees nor changes keys, so nobody can tell that it runs afterwards.
+                Action::Local(run) => {
+                    session.store.yield_if_due().await;
+                    let checked = local::check_guess(session, request.command.name, &request.words).await;
+                    let reply = Reply::of(checked.and_then(|()| run(session, &request.words)));
+                    if reply.is_small() {
+                        reply
+                    } else if session.store.charge(reply.footprint_bytes()).is_ok() {
+                        large_places.push(replies.len());
+                        reply
+                    } else {
+                        large_places.drain(..).for_each(|place| replies[place] = Reply::DROPPED);
+                        Reply::DROPPED
+                    }
+                }
+                // Only UNWATCH is left, and EXEC has done its work.
+                _ => Reply::OK,
+            };
+            replies.push(reply);
+        }
+        Ok(Reply::Array(replies))
+    }
+}
+
+/// The witness of an absent key changes with its bucket, and EXEC would take that for somebody's write. So this reads
+/// again while the bucket is changing for other reasons: an expired key is deleted, or a transaction is tidied up.
+async fn read_witnesses(store: &Store, keys: &[Bytes]) -> Result<Vec<Witness>, Reply> {
+    for tries in 1.. {
+        let named = keys.to_vec();
+        let look = move |draft: &mut Draft| {
+            let is_steady = named.iter().all(|key| draft.contains(key)) || draft.is_bucket_at_rest();
+            let is_final = is_steady || tries == WITNESS_TRIES_MAX;
+            let witness = |key: &Bytes| Witness {
+                version: draft.witness(key),
+                is_collection: draft.kind(key) == Some(ValueKind::COLLECTION),
+            };
+            named.iter().filter(|_| is_final).map(witness).collect::<Vec<_>>()
+        };
+        let witnesses = store.update(Access::Read.into(), keys.iter(), look).await?;
+        if !witnesses.is_empty() {
+            return Ok(witnesses);
+        }
+        store.worker.host.sleep(WITNESS_PAUSE * (tries - 1).pow(2)).await;
+    }
+    unreachable!("the last try is final")
+}
+
+/// Binds each script and runs each SCRIPT, in their order. Returns the replies of the latter, or the first that fails
+/// the transaction. It goes on past that, for [`keep_scripts`].
+async fn bind_scripts(
+    store: &Store,
+    requests: &mut [Request],
+    cache: &mut CacheDraft,
+    began_at: Time,
+) -> Result<Vec<Reply>, Reply> {
+    let mut replies = Vec::new();
+    for request in requests {
+        if let Action::Scripts = request.command.action {
+            replies.push(script_command::run(store, cache, &request.words, began_at).await);
+        } else if request.is_script() {
+            request.bind(cache);
+        } else {
+            continue;
+        }
+        store.yield_if_due().await;
+    }
+    replies.into_iter().collect()
+}
+
+/// After a transaction has failed that Redis would have run. That would have its scripts now, and a client that counts on
+/// this sends only their digests from here on. Only a script that the transaction has found unknown stays so.
+fn keep_scripts(requests: &[Request], mut cache: CacheDraft) {
+    let refused = requests.iter().filter(|request| matches!(request.binding, Some(Binding::Refused(_))));
+    refused.for_each(|request| cache.forget(&request.words[1]));
+    cache.commit_without_flush();
+}
+
+/// Runs the commands on keys in one update, unless a watched key has changed.
+async fn update(
+    store: &Store,
+    requests: &Arc<[Request]>,
+    witnesses: BTreeMap<Bytes, Witness>,
+    pools_left: Option<usize>,
+    waited_since: Option<Time>,
+) -> Result<Vec<Reply>, Reply> {
+    let keys = distinct(requests.iter().flat_map(Request::keys).chain(witnesses.keys()));
+    let mut needs = needs_of(requests);
+    needs.values |= witnesses.values().any(|witness| witness.is_collection);
+    let (witnesses, shared) = (Arc::new(witnesses), store.worker.shared.clone());
+    let is_untouched = move |draft: &Draft| {
+        let untouched = pools_left.is_none_or(|before| shared.pools_left.load(Relaxed) == before)
+            && witnesses.iter().all(|(key, before)| draft.witness(key) == before.version);
+        if untouched { Ok(()) } else { Err(Reply::NilArray) }
+    };
+    slow_lane::run(store, requests, &keys, needs, waited_since, is_untouched).await
+}

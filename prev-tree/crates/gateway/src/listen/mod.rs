@@ -1,0 +1,6 @@
+//! Accepting clients, and starting the threads that serve them.
+
+pub(crate) mod listener;
+pub(crate) mod lobby;
+pub(crate) mod service;
+pub(crate) mod socket;

@@ -1,0 +1,57 @@
+//! Shows a gateway to the others, and hands what their cards say to its mesh and its cluster.
+
+use client::Server;
+use client::internal::Roster;
+use fabric::Host;
+
+use crate::cluster::{self, Member};
+use crate::pubsub::mesh::{Contact, Peer};
+use crate::shared::Shared;
+
+/// The second part is there with `--cluster`.
+type Card = (Contact, Option<cluster::Card>);
+
+/// Ends once the boxes hold a new pool.
+pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Server) {
+    let mut roster = Roster::<Card>::new(server.clone());
+    let mut member = shared.cluster.as_ref().map(Member::new);
+    let mut was_shut_out = false;
+    while !server.node().is_superseded() {
+        // It takes no new connections, so the others must take its hash slots, however long its own clients keep it.
+        member.take_if(|_| shared.is_stopping());
+        // While only some keys are out, they may be so for all gateways. A balancer must not drop them all.
+        let (began_at, partitions_out) = (host.now(), server.partitions_out_of_reach());
+        let serves_some = partitions_out < server.node().geometry.partitions;
+        shared.meters.ready.set((serves_some && !shared.is_stopping()).into());
+        let in_cluster = member.as_mut().map(|member| member.next_card(partitions_out));
+        let others = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
+        if let Some(member) = &mut member {
+            member.follow(
+                others.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect()),
+            );
+        }
+        let peers = others.map(|cards| cards.into_iter().map(peer).collect());
+        if let Some(cluster) = &shared.cluster {
+            shared.mesh.follow_map(cluster.map());
+        }
+        shared.mesh.beat(
+            began_at..host.now(),
+            peers.filter(|_| roster.meets_all()),
+            roster.stranger_traced_at(),
+        );
+        if !std::mem::replace(&mut was_shut_out, roster.is_shut_out()) && was_shut_out {
+            tracing::error!(
+                "the pool has as many gateways as it can, so no other sends clients or messages to this one; stop one of them"
+            );
+        }
+        host.sleep(Roster::<Card>::BEAT).await;
+    }
+}
+
+fn peer((contact, in_cluster): &Card) -> Peer {
+    let advertised = in_cluster.as_ref().filter(|_| contact.shares_port);
+    Peer {
+        contact: contact.clone(),
+        advertised: advertised.map(|card| format!("{}:{}", card.host, card.port)),
+    }
+}

@@ -1,0 +1,101 @@
+//! The file of an export, of either kind. All threads share it.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use client::ValueKind;
+use client::internal::{Assembler, root_of};
+use rdb::{Dialect, Value};
+use types::Collection;
+
+use super::file::{self, Block, Entry};
+
+/// A thread takes its turn at the file once it has so much.
+const SHARE_BYTES: usize = 256 << 10;
+
+pub enum Output<'a> {
+    Own(Mutex<file::Writer<BufWriter<&'a File>>>),
+    Redis(Mutex<rdb::Writer<BufWriter<&'a File>>>),
+}
+
+/// What one thread has gathered for the file.
+pub struct Share<'a, 'b> {
+    output: &'a Output<'b>,
+    bytes: usize,
+    block: Block,
+    keys: Vec<(Entry, Value)>,
+    /// A snapshot has each value in one place, so a collection waits here until it is whole.
+    pieces: Vec<Bytes>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(file: &'a File, dialect: Option<Dialect>) -> Result<Output<'a>> {
+        let file = BufWriter::with_capacity(1 << 20, file);
+        Ok(match dialect {
+            Some(dialect) => Output::Redis(rdb::Writer::new(file, dialect)?.into()),
+            None => Output::Own(file::Writer::new(file)?.into()),
+        })
+    }
+
+    pub fn share(&self) -> Share<'_, 'a> {
+        Share { output: self, bytes: 0, block: Block::default(), keys: Vec::new(), pieces: Vec::new() }
+    }
+
+    /// Returns who can load the file, unless that is whoever it is meant for.
+    pub fn finish(self) -> Result<Option<&'static str>> {
+        match self {
+            Output::Own(writer) => writer.into_inner().expect("a panic aborts").finish().map(|_| None),
+            Output::Redis(writer) => Ok(writer.into_inner().expect("a panic aborts").finish()?.map(|only| match only {
+                Dialect::Redis => "some fields of hashes expire, so only Redis 7.4 and later load it; for Valkey, give --valkey",
+                Dialect::Valkey => "some fields of hashes expire, so only Valkey 9 and later load it",
+            })),
+        }
+    }
+}
+
+impl Share<'_, '_> {
+    pub fn add(&mut self, record: Entry) -> Result<()> {
+        self.bytes += record.bytes();
+        self.gather(record)?;
+        if self.bytes < SHARE_BYTES { Ok(()) } else { self.write() }
+    }
+
+    fn gather(&mut self, mut record: Entry) -> Result<()> {
+        if let Output::Own(_) = self.output {
+            self.block.add(&record);
+            return Ok(());
+        }
+        let value = match record.kind {
+            ValueKind::STRING => Value::String(record.value.to_vec()),
+            ValueKind::HASH => Value::of_flat_hash(&record.value),
+            _ => {
+                self.pieces.push(record.value.clone());
+                if !Assembler::is_last(&record.value) {
+                    return Ok(());
+                }
+                let name = || format!("cannot export \"{}\"", record.key.escape_ascii());
+                let mut root = root_of(&std::mem::take(&mut self.pieces)).with_context(name)?;
+                Value::of(Collection::in_memory(&mut root), &mut record.expires_at_ms).with_context(name)?
+            }
+        };
+        self.keys.push((record, value));
+        Ok(())
+    }
+
+    pub fn write(&mut self) -> Result<()> {
+        self.bytes = 0;
+        match self.output {
+            Output::Own(writer) => writer.lock().expect("a panic aborts").append(&mut self.block),
+            Output::Redis(writer) => {
+                let mut writer = writer.lock().expect("a panic aborts");
+                Ok(self
+                    .keys
+                    .drain(..)
+                    .try_for_each(|(it, value)| writer.add(&it.key, it.expires_at_ms, &value))?)
+            }
+        }
+    }
+}

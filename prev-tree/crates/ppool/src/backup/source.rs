@@ -1,0 +1,78 @@
+//! A file to import, of either kind.
+
+use std::fs::File;
+use std::io::{BufReader, Read, Seek};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+use super::file::{self, Entry};
+use super::redis_snapshot::{self, Leave};
+
+pub struct Source {
+    file: File,
+    has_checksum: bool,
+    pub is_from_redis: bool,
+    /// Some collection has several [pieces](super::collections).
+    pub has_large_collections: bool,
+    /// A key that has expired deletes the pool's key of that name.
+    pub replaces_with_expired: bool,
+}
+
+impl Source {
+    pub fn open(path: &Path) -> Result<Source> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let source = Source::of(file).with_context(|| format!("cannot read {}", path.display()))?;
+        if !source.has_checksum {
+            tracing::warn!(
+                "the snapshot has no checksum, so damage within a key or a value goes unnoticed, as in Redis"
+            );
+        }
+        Ok(source)
+    }
+
+    pub fn of(mut file: File) -> Result<Source> {
+        let mut start = Vec::new();
+        file.rewind()?;
+        (&file).take(8).read_to_end(&mut start)?;
+        file.rewind()?;
+        let is_from_redis = rdb::is_snapshot(&start);
+        Ok(Source {
+            has_checksum: !is_from_redis || rdb::verify(BufReader::new(&file))?,
+            file,
+            is_from_redis,
+            has_large_collections: false,
+            replaces_with_expired: false,
+        })
+    }
+
+    /// Tells one file from another. Nearly all end with a checksum, and for the others it goes by when they were written.
+    pub fn fingerprint(&self) -> Result<u64> {
+        let (metadata, mut last) = (self.file.metadata()?, [0; 8]);
+        self.file.read_exact_at(&mut last, metadata.len().saturating_sub(8))?;
+        let written_at_ns = (metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec()) as u64;
+        Ok(if self.has_checksum { u64::from_le_bytes(last) } else { written_at_ns })
+    }
+
+    /// A pass from the start, over the keys that a pool can hold. Only one may run at a time.
+    pub fn entries(&self) -> Result<impl Iterator<Item = Result<Entry>> + '_> {
+        Ok(self.records()?.filter(|record| record.as_ref().map_or(true, Entry::begins_key)))
+    }
+
+    /// The same, with all [pieces](super::collections) of a collection, and not only the first.
+    pub fn records(&self) -> Result<impl Iterator<Item = Result<Entry>> + '_> {
+        self.sift(&|_, _| ())
+    }
+
+    /// The same pass, which tells `leave` of all other keys.
+    pub fn sift<'a>(&'a self, leave: Leave<'a>) -> Result<impl Iterator<Item = Result<Entry>> + 'a> {
+        (&self.file).rewind()?;
+        let input = BufReader::with_capacity(256 << 10, &self.file);
+        let entries: Box<dyn Iterator<Item = Result<Entry>>> = match self.is_from_redis {
+            true => Box::new(redis_snapshot::entries(input, leave)?),
+            false => Box::new(file::entries(input)?),
+        };
+        Ok(entries)
+    }
+}

@@ -1,0 +1,84 @@
+//! Which boxes do not serve, why, and what to do about each.
+//!
+//! A call that fails knows only the last thing that went wrong. An operator needs the state of the whole pool.
+
+use std::fmt;
+use std::rc::Rc;
+
+use anyhow::{Error, anyhow};
+use fabric::{ConnectError, Host};
+use futures::future::join_all;
+use mender::admin::{self, BoxState, Status};
+
+/// A box that does not serve.
+pub struct Trouble {
+    pub address: String,
+    /// `None` if it can be reached.
+    error: Option<ConnectError>,
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, output: &mut fmt::Formatter) -> fmt::Result {
+        let address = &self.address;
+        match &self.error {
+            Some(ConnectError::Unreachable { reason, .. }) => write!(
+                output,
+                "{address} does not answer ({reason}); start it on its disk, or see whether it is frozen or cut off"
+            ),
+            Some(rejection) => write!(output, "{rejection}"),
+            None => write!(
+                output,
+                "{address} runs, but does not serve yet; a mender must let it in, so start one, or read its log"
+            ),
+        }
+    }
+}
+
+async fn examine(host: &Rc<dyn Host>, address: &str) -> Trouble {
+    Trouble { address: address.into(), error: host.connect(address).await.err() }
+}
+
+/// The boxes of the map that do not serve.
+pub async fn troubles(host: &Rc<dyn Host>, status: &Status) -> Vec<Trouble> {
+    let out = status.boxes.iter().filter(|entry| entry.state != BoxState::Up);
+    join_all(out.map(|entry| examine(host, &entry.address))).await
+}
+
+/// Adds a line to `error` for each box that does not serve.
+pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) -> Error {
+    // These are about a file, a pipe or an argument, and not about the pool.
+    if error.is::<std::io::Error>() || matches!(error.downcast_ref(), Some(client::Error::Invalid(_))) {
+        return error;
+    }
+    let (summary, troubles) = match admin::status(host.clone(), addresses).await {
+        Ok(Status { catalog_failure: Some(failure), is_whole: false, .. }) => {
+            return anyhow!("{error:#}\n{failure}");
+        }
+        Ok(status) => (format!("{error:#}"), troubles(host, &status).await),
+        Err(_) => {
+            let troubles = join_all(addresses.iter().map(|address| examine(host, address))).await;
+            let answering = troubles.iter().filter(|it| it.error.is_none()).map(|it| &*it.address);
+            if let Some(failure) = admin::catalog_failure(&**host, &Vec::from_iter(answering)).await {
+                return anyhow!("{error:#}\nno box serves\n{failure}");
+            }
+            (format!("{error:#}\nno box serves{}", general_advice(&troubles)), troubles)
+        }
+    };
+    let lines = troubles.iter().map(|trouble| format!("\n  {trouble}"));
+    let mut lines = String::from_iter(lines);
+    lines.extend(admin::doubted_disks(&**host, addresses).await.iter().map(|doubt| format!("\n{doubt}")));
+    let is_untold = !troubles.is_empty() && !summary.contains("no mender can be elected");
+    match if is_untold { admin::deadlock(host.clone(), addresses).await } else { None } {
+        Some(deadlock) => anyhow!("{summary}{lines}\n{deadlock}"),
+        None => anyhow!("{summary}{lines}"),
+    }
+}
+
+fn general_advice(troubles: &[Trouble]) -> &'static str {
+    let is_silent = |trouble: &Trouble| matches!(trouble.error, Some(ConnectError::Unreachable { .. }));
+    if troubles.iter().all(is_silent) {
+        "; if `ppool up` made this pool, the same command opens it again"
+    } else {
+        ""
+    }
+}

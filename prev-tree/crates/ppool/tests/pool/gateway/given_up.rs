@@ -1,0 +1,71 @@
+//! No write leaves for a client that has waited and closed, however short the wait was.
+
+use std::thread;
+use std::time::Duration;
+
+use testkit::{Pool, Wire, eventually};
+
+use super::transport::{Transport, with_and_without_tls};
+
+const BOXES: [&str; 3] = ["box0", "box1", "box2"];
+/// Long enough that a gateway notices that it was stalled.
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
+const SLOW_SCRIPT: &str = "EVAL 'for i = 1, 3e6 do end redis.call(\"SET\", KEYS[1], 1)' 1 k#";
+/// Each `#` is the number of the client.
+const WRITES: [&str; 7] = [
+    "SET k# 1",
+    "INCR k#",
+    "DEL k#",
+    "MSET k# 1 other# 1",
+    "MULTI\r\nSET k# 1\r\nEXEC",
+    SLOW_SCRIPT,
+    "FLUSHALL",
+];
+
+const WAYS_TO_LEAVE: [fn(Wire); 4] = [
+    drop,
+    |mut wire| wire.0.get_mut().close_side(),
+    // As Jedis does.
+    |wire| socket2::SockRef::from(&**wire.0.get_ref()).set_linger(Some(Duration::ZERO)).unwrap(),
+    |mut wire| wire.send("QUIT\r\n").unwrap(),
+];
+
+/// No command is overdue, for the timeout is long. Each client gives up while `frozen` names the nodes that are.
+fn give_up(transport: Transport, frozen: fn(&str) -> Vec<&str>) {
+    let mut pool = Pool::start(&[]);
+    let flags = ["--timeout-ms", "60000", "--threads", "3", "--allow-flush"];
+    let gateway = transport.spawn_gateway(&mut pool, &flags);
+    let cases = Vec::from_iter(WRITES.into_iter().flat_map(|write| WAYS_TO_LEAVE.map(|way| (write, way))));
+    let mut onlooker = gateway.connect();
+    let mut clients = Vec::from_iter(cases.iter().map(|_| gateway.connect()));
+    for (number, client) in clients.iter_mut().enumerate() {
+        client.expect(&format!("SET k{number} 1000 => +OK"));
+    }
+
+    frozen(&gateway.name).iter().for_each(|name| pool.freeze(name));
+    for (number, (client, (write, _))) in clients.iter_mut().zip(&cases).enumerate() {
+        client.send(&(write.replace('#', &number.to_string()) + "\r\n")).unwrap();
+    }
+    thread::sleep(CLIENT_TIMEOUT);
+    clients.into_iter().zip(&cases).for_each(|(client, (_, leave))| leave(client));
+    frozen(&gateway.name).iter().for_each(|name| pool.thaw(name));
+
+    eventually("their connections have ended", || onlooker.call("CLIENT LIST").matches("addr=").count() == 1);
+    for (number, (write, _)) in cases.iter().enumerate() {
+        let way = number % WAYS_TO_LEAVE.len();
+        assert_eq!(onlooker.call(&format!("GET k{number}")), "$4 1000", "after {write:?}, left in way {way}");
+    }
+}
+
+fn no_write_lands_that_was_given_up_during_a_short_pause(transport: Transport) {
+    give_up(transport, |gateway| vec![gateway]);
+}
+
+fn no_write_lands_that_was_given_up_while_the_boxes_were_slow(transport: Transport) {
+    give_up(transport, |_| BOXES.into());
+}
+
+with_and_without_tls!(
+    no_write_lands_that_was_given_up_during_a_short_pause,
+    no_write_lands_that_was_given_up_while_the_boxes_were_slow,
+);

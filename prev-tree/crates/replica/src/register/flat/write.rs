@@ -1,0 +1,319 @@
+//! A write on a bucket that is [at rest](protocol::Heard::at_rest). It sends the verbs that a step would, in the same order.
+
+use fabric::{Flush, Link, Ticket};
+use layout::{Entry, Head, Header, Parsed, Slot, State, Summary, Tier};
+use protocol::{Rank, Replica, ReplicaSet};
+use smallvec::SmallVec;
+
+use super::Flat;
+use super::sequel::{Copying, Sequel};
+use crate::agreement::twin::{Identity, Inquiry};
+use crate::agreement::write::Proposal;
+use crate::node::heap::Demand;
+use crate::space::Earmark;
+use crate::step::Blobs;
+use crate::step::claim::Claims;
+use crate::step::cut;
+use crate::step::inherit::Legacy;
+use crate::step::place::{Staging, room_for_swap};
+use crate::step::swap::Swap;
+
+/// It reads no more than this of a record, or of a value.
+const READ_BYTES_MAX: usize = 8 << 10;
+
+/// The base of a write, and what has been read of it.
+pub struct FlatWrite<'f, 'a> {
+    flat: &'f mut Flat<'a>,
+    /// `None` if the base has a successor already, so that it can only be answered from.
+    next: Option<Rank>,
+    /// The primary and its followers, in the order of the swaps.
+    order: [Replica; 3],
+    summary: Summary,
+    asked: [Option<Ticket>; 3],
+    headers: [Option<Header>; 3],
+    /// The values that have been fetched, and later those that are to be written.
+    pub blobs: Blobs,
+}
+
+/// How the race for a rank has ended.
+pub enum Raced {
+    /// All three replicas have the state, so calls may be answered from it.
+    Committed,
+    /// Nothing has been sent, for a box has turned late or has no room at hand, or the bucket is not at rest.
+    Unsent,
+    /// The write has not happened, and never will.
+    Lost,
+    /// The write may have happened, and a step must see it through.
+    Unfinished(Box<Sequel>),
+}
+
+impl<'a> Flat<'a> {
+    /// Whether nothing is known to be going on that only a step would mind.
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        !self.era.map.partition(self.bucket.partition).growth.is_splitting()
+            && !self.sites.iter().any(|site| site.lease.is_short())
+            && !cut::is_announced(self.era, self.bucket)
+    }
+
+    /// What a write has to go on: the state that both followers hold, if a get that began with the call could answer from it.
+    /// The call gets its [`ceiling`](crate::register::ceiling) here, unless it has one or has not looked.
+    #[inline]
+    pub fn write(&mut self, ceiling: &mut Option<Rank>) -> Option<FlatWrite<'_, 'a>> {
+        let (heard, summaries) = self.heard()?;
+        *ceiling = ceiling.or(heard.ceiling().filter(|_| self.has_looked));
+        let (base, second) = heard.followed(ceiling.or(heard.top())?)?;
+        let ([first, _], primary) = (self.group.followers(base.view), self.group.primary(base.view));
+        let (order, summary) = ([primary, first, second], summaries[second as usize]);
+        let (asked, headers, blobs) = Default::default();
+        Some(FlatWrite { flat: self, next: heard.at_rest(), order, summary, asked, headers, blobs })
+    }
+
+    /// See [`Step::ask_claims`](crate::Step::ask_claims).
+    pub fn ask_claims(&self) -> Claims {
+        Claims::ask(self.lease(self.group.primary(Default::default())).clone(), self.bucket)
+    }
+
+    /// What a step can go on from.
+    pub fn legacy(&self) -> Option<Legacy> {
+        Some(Legacy::of(
+            self.era,
+            self.geometry(),
+            self.bucket,
+            self.slots?,
+            Default::default(),
+            Blobs::new(),
+        ))
+    }
+}
+
+impl<'a> FlatWrite<'_, 'a> {
+    #[inline]
+    pub fn flat(&self) -> &Flat<'a> {
+        self.flat
+    }
+
+    /// That of the base.
+    #[inline]
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// Whether the next state can be made from the base.
+    #[inline]
+    pub fn is_at_rest(&self) -> bool {
+        self.next.is_some()
+    }
+
+    /// Those whose records are needed before the race: the holder's, and the primary's for its swap.
+    #[inline]
+    fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
+        [self.holder(), self.order[0]].into_iter().take(if self.is_at_rest() { 2 } else { 1 })
+    }
+
+    /// The replica whose record is believed.
+    #[inline]
+    pub fn holder(&self) -> Replica {
+        self.order[2]
+    }
+
+    #[inline]
+    fn ask_record(&mut self, replica: Replica, bytes_max: usize) {
+        let index = replica as usize;
+        if self.asked[index].is_none()
+            && let Some(extent) = self.flat.extent(replica)
+        {
+            let length = bytes_max.min(extent.bytes as usize);
+            self.asked[index] =
+                Some(self.flat.lease(replica).reader().read(extent.address, length, Flush::No));
+        }
+    }
+
+    /// Takes in the header of a record that has been asked for.
+    async fn hear_record(&mut self, replica: Replica) -> Option<()> {
+        let index = replica as usize;
+        while self.headers[index].is_none() {
+            let Some(ticket) = &self.asked[index] else {
+                Head::is_folded(self.flat.slots?[index].head).then_some(())?;
+                self.headers[index] = Some(Header::folded(self.summary.rank()));
+                break;
+            };
+            let bytes = self.flat.answer(replica, ticket).await?;
+            match self.flat.parse(replica, bytes) {
+                Parsed::Sound(header) => self.headers[index] = Some(header),
+                Parsed::Longer(length) if length <= self.flat.extent(replica)?.bytes as usize => {
+                    // The others are as long.
+                    let unheard =
+                        Replica::POSITIONS.map(|it| self.headers[it as usize].is_none().then_some(it));
+                    for replica in unheard.into_iter().flatten() {
+                        if self.asked[replica as usize].take().is_some() {
+                            self.ask_record(replica, length);
+                        }
+                    }
+                }
+                _ => return None,
+            }
+        }
+        Some(())
+    }
+
+    /// Whether the records that have been read are all of one state, and so of no [twins](crate::agreement::twin).
+    #[inline]
+    fn are_alike(&self) -> bool {
+        let mut marks = self.headers.iter().flatten().map(|it| (it.state.mark(), it.state.entries.len()));
+        marks.next().is_none_or(|first| marks.all(|mark| mark == first))
+    }
+
+    /// Asks for the base's records. With `subject`, the value that was written last comes along.
+    #[inline]
+    pub fn ask_base(&mut self, subject: bool) {
+        if subject && self.flat.extent(self.holder()).is_some_and(|it| it.bytes as usize <= READ_BYTES_MAX) {
+            self.ask_record(self.holder(), READ_BYTES_MAX);
+        }
+        self.sources().for_each(|replica| self.ask_record(replica, Header::GUESS_BYTES));
+    }
+
+    /// Looks at the bucket, if its slots were only [recalled](Flat::recall). That takes no time beside the records.
+    /// Returns whether the base is still the latest. If not, the write must not be used any more.
+    pub async fn is_current(&mut self) -> Option<bool> {
+        let heads = self.flat.heads();
+        if !self.flat.has_looked {
+            self.flat.look(Link::read).await?;
+        }
+        Some(self.flat.heads() == heads)
+    }
+
+    /// The base, unless it has something that the next state would have to carry on or to leave out.
+    pub async fn base(&mut self) -> Option<&State> {
+        for replica in self.sources() {
+            self.hear_record(replica).await?;
+        }
+        let base = &self.headers[self.holder() as usize].as_ref()?.state;
+        let level = self.flat.era.map.partition(self.flat.bucket.partition).growth.level();
+        let is_at_home =
+            |entry: &Entry| self.flat.geometry().index_of(level, entry) == self.flat.bucket.index;
+        (self.are_alike() && base.has_only_values() && (level == 0 || base.entries.iter().all(is_at_home)))
+            .then_some(base)
+    }
+
+    /// Reads and checks the blobs of some of the base's `entries`, if they are small.
+    pub async fn fetch(&mut self, entries: &[Entry]) -> Option<()> {
+        let (holder, bytes) = (self.holder(), entries.iter().map(Entry::blob_bytes).sum::<usize>());
+        (bytes <= READ_BYTES_MAX && !entries.iter().any(Entry::is_in_pieces)).then_some(())?;
+        let (record, address) = (self.asked[holder as usize].as_ref()?, self.flat.extent(holder)?.address);
+        let record_bytes = record.peek()?.ok()?.len();
+        let ask = |entry: &Entry| match entry.address.checked_sub(address).map(|start| start as usize) {
+            Some(start) if start + entry.blob_bytes() <= record_bytes => (record.clone(), start),
+            _ => (self.flat.lease(holder).reader().read(entry.address, entry.blob_bytes(), Flush::No), 0),
+        };
+        for (entry, (ticket, start)) in
+            entries.iter().zip(entries.iter().map(ask).collect::<SmallVec<[_; 1]>>())
+        {
+            self.flat.answer(holder, &ticket).await?;
+            let blob =
+                entry.open(self.flat.geometry(), ticket.share(start..start + entry.blob_bytes()), None)?;
+            self.blobs.push((*entry, blob));
+        }
+        Some(())
+    }
+
+    /// Swaps a state with these `entries` onto the primary, and copies it. The swap is sent in the first poll, and from then
+    /// on the write may have happened. See [`Summary::blind`].
+    pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
+        let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
+        let are_prompt = self.flat.sites.iter().all(|site| site.lease.is_prompt());
+        let Some(rank) = self.next.filter(|_| are_prompt) else { return Raced::Unsent };
+        let author = context.host.random().max(1);
+        let mut state = State { rank, author, blind, entries, ..State::default() };
+        state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
+        let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
+        let Some(mut swap) = self.swap(primary, &state) else { return Raced::Unsent };
+        context.stats().primary_swaps += 1;
+        // What the copies replace gets its vouchers.
+        [first, second].into_iter().for_each(|follower| self.ask_record(follower, Header::GUESS_BYTES));
+        let won = self.conclude(primary, &mut swap).await;
+        if won == Some(false) {
+            context.stats().lost_races += 1;
+            return Raced::Lost;
+        }
+        let mut copying = None;
+        if won.is_some() && self.copy(&state, &mut copying).await.is_some() {
+            self.flat.era.secured.note(self.flat.bucket, state.rank, ReplicaSet::ALL);
+            return Raced::Committed;
+        }
+        let (era, proposal) = (self.flat.era.clone(), Proposal { state, swap, earmarks });
+        Raced::Unfinished(Box::new(Sequel {
+            era,
+            legacy: self.legacy(),
+            proposal,
+            has_won: won.is_some(),
+            copying,
+        }))
+    }
+
+    /// Sets space aside for the copies. A state that could not be copied would block every reader of its bucket.
+    fn earmark(&self, state: &State) -> Option<SmallVec<[Earmark; 2]>> {
+        let is_fresh = |entry: &&Entry| self.blobs.iter().any(|(held, _)| held.same_blob(entry));
+        let demand =
+            Demand { bytes: room_for_swap(state, state.entries.iter().filter(is_fresh)), tier: Tier::Put };
+        let [primary, first, second] = self.order.map(|replica| self.flat.lease(replica).earmark(demand));
+        primary.and(Some([first?, second?].into()))
+    }
+
+    /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
+    /// copy that has not ended well.
+    async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
+        let [_, first, second] = self.order;
+        self.hear_record(second).await?;
+        self.hear_record(first).await?;
+        let [one, other] = [first, second].map(|it| self.headers[it as usize].as_ref().map(|it| &it.state));
+        let base = Identity::of(one.zip(other).filter(|(one, other)| one.mark() == other.mark())?.0);
+        for follower in [first, second] {
+            let (geometry, bucket, lease) =
+                (self.flat.geometry(), self.flat.bucket, self.flat.lease(follower));
+            lease.is_prompt().then_some(())?;
+            let inquiry = Inquiry::sign_on(lease, geometry, bucket, follower, state.mark(), false);
+            if base.mark.author != 0 {
+                base.vouch_on(lease, geometry, bucket, false);
+            }
+            let Copying { swap, inquiry } =
+                copying.insert(Copying { swap: self.swap(follower, state)?, inquiry });
+            self.flat.answer(follower, &swap.slot).await?;
+            let is_uncontested = inquiry.as_ref().is_none_or(|it| it.has_found_twin() == Some(false));
+            (is_uncontested && swap.won() == Some(true) && !swap.is_torn()).then_some(())?;
+            self.conclude(follower, swap).await?;
+            *copying = None;
+        }
+        Some(())
+    }
+
+    /// `None` if nothing has been sent.
+    fn swap(&self, replica: Replica, state: &State) -> Option<Swap> {
+        let (site, old) = (self.flat.sites[replica as usize], self.flat.slots?[replica as usize]);
+        let staging =
+            Staging { lease: site.lease, geometry: self.flat.geometry(), bucket: self.flat.bucket, old };
+        let own = self.headers[replica as usize].as_ref().map_or(&[][..], |it| &it.state.entries);
+        let kept = |entry: &Entry| own.iter().find(|own| own.same_blob(entry)).copied();
+        let mut header = Header { promised: state.rank.view, state: state.clone() };
+        let head = staging.stage(&mut header, Tier::Put, kept, &self.blobs).ok()?;
+        Some(Swap::send(replica, staging, site.address, head, header))
+    }
+
+    /// Whether a swap has won, if its answer comes and can be believed. The write then sees the new record.
+    async fn conclude(&mut self, replica: Replica, swap: &mut Swap) -> Option<bool> {
+        let slot = Slot::from_bytes(self.flat.answer(replica, &swap.slot).await?);
+        let won = swap.won()?;
+        if won {
+            self.flat.slots.as_mut()?[replica as usize] = Slot { head: swap.head, ..slot };
+            self.headers[replica as usize] = Some(std::mem::take(&mut swap.header));
+        }
+        Some(won)
+    }
+
+    /// What a step can go on from. The write must not be used afterwards.
+    pub fn legacy(&mut self) -> Legacy {
+        let (headers, blobs) = (std::mem::take(&mut self.headers), std::mem::take(&mut self.blobs));
+        let slots = self.flat.slots.expect("a write begins with its slots");
+        Legacy::of(self.flat.era, self.flat.geometry(), self.flat.bucket, slots, headers, blobs)
+    }
+}

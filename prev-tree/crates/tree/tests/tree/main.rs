@@ -1,0 +1,6 @@
+//! The tree, through its public interface.
+
+mod cases;
+mod damage;
+mod model;
+mod store;

@@ -1,0 +1,77 @@
+//! Fields that expire, beside a plain map, with far more lapsing at once than one call removes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ppool_types::{Collection, Draw, Hash, Result};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tree::{CollectionId, Root};
+
+type Model = BTreeMap<Vec<u8>, Option<u64>>;
+
+fn change(
+    hash: &mut Hash,
+    model: &mut Model,
+    fields: &[Vec<u8>],
+    choice: u8,
+    deadline_ms: u64,
+) -> Result<()> {
+    let distinct = BTreeSet::from_iter(fields);
+    let new = distinct.iter().filter(|&&field| !model.contains_key(field)).count() as u64;
+    let pairs = Vec::from_iter(fields.iter().map(|field| [field, field]));
+    match choice {
+        0 => {
+            assert_eq!(hash.set(&pairs)?, new);
+            model.extend(fields.iter().map(|field| (field.clone(), None)));
+        }
+        1 | 2 => {
+            assert_eq!(hash.set_keeping_deadlines(&pairs)?, new);
+            fields.iter().for_each(|field| _ = model.entry(field.clone()).or_default());
+        }
+        3 => {
+            assert_eq!(hash.remove(fields)?, distinct.len() as u64 - new);
+            model.retain(|field, _| !distinct.contains(field));
+        }
+        _ => {
+            let deadline_ms = (choice > 4).then_some(deadline_ms);
+            hash.set_deadline(fields, deadline_ms)?;
+            model
+                .iter_mut()
+                .filter(|(field, _)| distinct.contains(field))
+                .for_each(|(_, ms)| *ms = deadline_ms);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_call_sees_a_field_that_has_lapsed() -> Result<()> {
+    let (mut dice, mut root, mut flat) = (SmallRng::seed_from_u64(1), Root::new(CollectionId(1)), Vec::new());
+    let (mut model, mut now_ms, mut rounds_with_leftovers) = (Model::new(), 1, 0);
+    for seed in 0..600 {
+        now_ms += dice.random_range(0..2);
+        let count = [1, 10, 1500, 20_000][dice.random_range(0..4)];
+        let fields = Vec::from_iter((0..count).map(|_| dice.random_range(0..1500).to_string().into_bytes()));
+        let mut hash = Hash::open(Collection::in_memory(&mut root), &flat)?;
+        let next_ms = hash.lapse(now_ms)?;
+        model.retain(|_, deadline_ms| deadline_ms.is_none_or(|ms| ms > now_ms));
+        assert!(model.values().flatten().all(|&ms| next_ms.is_some_and(|next_ms| next_ms <= ms)));
+        change(&mut hash, &mut model, &fields, dice.random_range(0..8), now_ms + dice.random_range(1..4))?;
+
+        rounds_with_leftovers += u32::from(!hash.has_ranks());
+        assert_eq!(hash.count()?, model.len() as u64);
+        assert!(BTreeSet::from_iter(&hash.fields()?).into_iter().eq(model.keys()));
+        assert_eq!(hash.scan(0, 5000)?.items.len(), model.len());
+        let some = &fields[..count.min(100)];
+        assert!(hash.deadlines(some)?.into_iter().eq(some.iter().map(|it| model.get(it).copied())));
+        let drawn = hash.sample(Draw { count: 9, repeats: false, seed }, true)?;
+        assert!(drawn.len() == model.len().min(9) && drawn.iter().all(|it| model.contains_key(&it.1)));
+        let last_ms =
+            model.values().copied().collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
+        assert_eq!((hash.key_deadline(None)?, hash.own_deadline(last_ms)), (last_ms, None));
+        let changed = hash.into_flat();
+        flat = if root.is_empty() { changed.unwrap_or(flat) } else { Vec::new() };
+    }
+    assert!(rounds_with_leftovers > 20, "{rounds_with_leftovers}");
+    Ok(())
+}
