@@ -26,6 +26,9 @@ At `d2719d99`, 4 of 14,500 seeds from 150,000,000 on failed. In one, [a drained 
 
 Of the 528 planted bugs, 411 were run, each against its script and one seed. Those missed 41, and more seeds caught 7 of them. **34 remain uncaught,** and most of those have had no real search.
 
+A build whose `MGET` was made to tear its snapshot still passed the three simulated tests of snapshots. So they do not yet guard that promise.
+The audit's `is_third_copy` excuses more than its comment says: during a split it also passes a state that two boxes have gone beyond, and never had.
+
 ## The fuzzers
 
 They were built from `d2719d99`, with the three newest targets added. Each target ran on one core of a busy machine, with the address sanitizer. **None crashed.** Runs this short find only shallow bugs.

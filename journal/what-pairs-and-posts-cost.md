@@ -40,6 +40,6 @@ None of these was timed by itself, and each is a point or two of the profile at 
 - A flat call is built in place, and its summaries are read inline.
 - A tick makes no empty tree for each box's reserves. With 25 servers on one thread and 24 boxes, ticks were a fifth of the profile.
 
-With them, one run on a quiet host had a goodput of 1,119 and a closed loop of 1,961. It did not run in turn with 7846d57e.
+With them, three runs on quiet hosts had a goodput of 1,119 to 1,241 and a closed loop of 1,729 to 2,417. They did not run in turn with 7846d57e.
 
 One code unit for each of the seven hottest crates did not finish building in seven minutes. Valgrind cannot run the program: it fails where the clock's code is looked up.
