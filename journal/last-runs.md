@@ -26,7 +26,7 @@ At `d2719d99`, 4 of 14,500 seeds from 150,000,000 on failed. In one, [a drained 
 
 Of the 528 planted bugs, 411 were run, each against its script and one seed. Those missed 41, and more seeds caught 7 of them. **34 remain uncaught,** and most of those have had no real search.
 
-The test that 300 seeds reach every rare path failed at `cd526f7a`, for none doubled an index under collections. Of 10,000 seeds 53 did so, and 52 at `8f663f3c`, so the test hung on luck. It now runs 1,500 seeds, and asks for each path five times.
+The test that 300 seeds reach every rare path failed at `cd526f7a`, for none doubled an index under collections. Of 10,000 seeds 53 did so, and 52 at `8f663f3c`, so the test hung on luck. It now runs 1,500 seeds, and asks for each path in five of them.
 
 A build whose `MGET` was made to tear its snapshot still passed the three simulated tests of snapshots. So they do not yet guard that promise.
 The audit's `is_third_copy` excuses more than its comment says: during a split it also passes a state that two boxes have gone beyond, and never had.

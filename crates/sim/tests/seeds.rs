@@ -1,14 +1,14 @@
 use ppool_sim::{FORK_SEEDS_START, SECTOR_SEEDS_START, run_seed, scale, search};
 
-/// Each path must be reached once in 300 seeds, on average. The rarest is reached by one seed in 190, so a single set of 300 would
+/// Each path must be reached by one seed in 300. A doubling under collections is reached by one in 190, so 300 seeds alone would
 /// miss it one time in five.
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
     let findings = search(0..1500, &[], std::thread::available_parallelism().map_or(2, usize::from), 1);
     assert_eq!(findings.failures, [], "see why with `cargo run --release -p ppool-sim -- --trace SEED`");
-    let seldom: Vec<_> = findings.counts.iter().filter(|&(_, &times)| times < 1500 / 300).collect();
+    let seldom: Vec<_> = findings.seeds_with.iter().filter(|&(_, &seeds)| seeds < 1500 / 300).collect();
     assert!(seldom.is_empty(), "the search has gone blunt: {seldom:?}");
-    assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) > 1400);
+    assert!(findings.seeds_with["reads done"].min(findings.seeds_with["writes done"]) >= 1405);
 }
 
 #[test]
