@@ -32,6 +32,7 @@ pub use self::labels::LabelAudit;
 pub use self::ledger::Ledger;
 pub use self::quarantine::QuarantineAudit;
 pub use self::rejoins::RejoinAudit;
+use self::third_copies::ChildStates;
 pub use self::third_copies::ThirdCopyAudit;
 use self::vetoes::Vetoes;
 use self::witnesses::Disks;
@@ -79,6 +80,7 @@ pub struct Auditor {
     newest: RefCell<Option<Rc<Map>>>,
     boards: Boards,
     answers: Answers,
+    child_states: ChildStates,
     pub vetoes: Vetoes,
     pub hearing: Hearing,
     pub disks: Disks,
@@ -117,6 +119,7 @@ impl Auditor {
             newest: RefCell::default(),
             boards: Boards::default(),
             answers: Answers::default(),
+            child_states: ChildStates::default(),
             vetoes: Vetoes::default(),
             hearing: Hearing::default(),
             disks: Disks::default(),
@@ -372,20 +375,12 @@ impl Auditor {
         }
         anatomy.has_no_false_summary(bucket, slot, new)?;
         anatomy.moves_forward(bucket, old, new)?;
-        // The ledger judges the mender, which may hand a committed state to any replica. So may a server with a child's
-        // that two others have, before that replica sheds the keys in the parent.
-        let is_third_copy = || {
-            let rank = anatomy.rank_shown(bucket, slot, new);
-            let has_reached_it = |model: &&Rc<ModelBox>| {
-                let other = self.anatomy(model);
-                other.slots_of(bucket).any(|slot| other.rank_shown(bucket, slot, model.word(slot)) >= rank)
-            };
-            self.newest_map().is_some_and(|map| map.parent(bucket).is_some())
-                && self.boxes.iter().filter(has_reached_it).count() >= 2
-        };
-        if by_server && anatomy.overrides_promise(bucket, old, new) && !is_third_copy() {
+        // The ledger judges the mender, which may hand a committed state to any replica.
+        if by_server && anatomy.overrides_promise(bucket, old, new) && !self.raises_child(access, bucket, new)
+        {
             return Err("breaks a promise".into());
         }
+        self.note_child_state(access, bucket, new);
         Ok(())
     }
 }

@@ -54,24 +54,17 @@ impl GenerationAudit {
     }
 
     /// A server only makes states, copies them and promises, all in the generation of its own map.
-    fn judge_servers_swap(&self, access: &Access, bucket: Bucket, old: u64, new: u64) -> Result<(), String> {
+    fn judge_servers_swap(&self, access: &Access, bucket: Bucket, old: u64, head: u64) -> Result<(), String> {
         let anatomy = self.0.anatomy(access.target);
-        let Some((map, new)) = self.0.newest_map().zip(anatomy.header(bucket, new)) else { return Ok(()) };
+        let Some((map, new)) = self.0.newest_map().zip(anatomy.header(bucket, head)) else { return Ok(()) };
         let is_target = |it: &ReplicaFacts| {
             it.boot == access.target.greeting().boot
                 && self.0.plan.slot(it.array, bucket.index) == access.verb.span().0
         };
         let Some(target) = map.replicas(bucket.partition).find(is_target) else { return Ok(()) };
-        // A child is raised before its parent sheds. Any replica may take a state that is committed, as in catching up.
-        let is_raise_of_child = || {
-            let has_state = |it: &ReplicaFacts| {
-                self.0.rank_of(it, bucket).is_none_or(|held| held.seq >= new.state.rank.seq)
-            };
-            let keeps_promise = anatomy.header(bucket, old).is_none_or(|old| old.promised <= new.promised);
-            let mut others = map.replicas(bucket.partition).filter(|it| !it.is_incoming && !is_target(it));
-            map.last_parent(bucket).is_some() && keeps_promise && others.all(|it| has_state(&it))
-        };
-        if new.promised.generation < target.fence && !is_raise_of_child() {
+        let keeps_promise = anatomy.header(bucket, old).is_none_or(|old| old.promised <= new.promised);
+        let is_raise = || keeps_promise && self.0.raises_child(access, bucket, head);
+        if new.promised.generation < target.fence && !is_raise() {
             return Err("swaps a fenced replica in an older generation".into());
         }
         let view = new.state.rank.view;
