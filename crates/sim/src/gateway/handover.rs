@@ -110,6 +110,22 @@ async fn insist(client: &mut Client, command: String) -> Result<String, String> 
     Err(format!("`{command}` is refused again and again"))
 }
 
+/// One more than the length of the key's value. Unlike a read, an append builds on a swap that has reached the primary alone.
+async fn probe(client: &mut Client, key: &str) -> Result<String, String> {
+    let length = insist(client, format!("APPEND {key} +")).await?;
+    if !length.starts_with("-UNKNOWN") {
+        return Ok(length);
+    }
+    // That is a known issue with the shortest timeout. Another append settles it, and only the digits are counted.
+    for _ in 0..10 {
+        if insist(client, format!("APPEND {key} +")).await?.starts_with(':') {
+            let value = insist(client, format!("GET {key}")).await?;
+            return Ok(format!(":{}", value.trim_end_matches('+').len() + 1));
+        }
+    }
+    Err("every append ends unknown".into())
+}
+
 /// Each kind of write is held up at one point after another. Nobody races for its keys, so a swap that is sent wins.
 async fn hold_up_homes(scene: Scene) -> Result<(), String> {
     let pool = &scene.pool;
@@ -133,10 +149,7 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
             let reply = ask(&mut client, command.clone()).await?;
             let was_held_up = countdown.verbs_left.take().is_none();
             pool.world.sleep(rest).await;
-            // Unlike a read, this builds on a swap that has reached the primary alone.
-            let length = insist(&mut client, format!("APPEND {key} 0")).await?;
-            // With the shortest timeout, that is a known issue. The length then tells nothing.
-            crate::scenarios::scene(!length.starts_with("-UNKNOWN"), "the probe has ended unknown")?;
+            let length = probe(&mut client, key).await?;
             let is_refused = reply.starts_with("-UNAVAILABLE");
             if length != if is_refused { ":2" } else { ":3" } {
                 return Err(format!(
