@@ -42,18 +42,16 @@ pub struct Note {
     pub began_ms: u64,
     /// How long its coordinator asks others to wait before they abort it.
     pub patience: Duration,
-    /// See [`Verdict::without_decision`](protocol::transaction::Verdict::without_decision).
-    pub is_joint: bool,
     pub keys: Vec<Bytes>,
 }
 
-/// It shares the word of [`Note::began_ms`].
-const IS_JOINT: u64 = 1 << 63;
+/// The top bit of the word of [`Note::began_ms`] means nothing. Stored notes may have it set.
+const TIME_BITS: u64 = u64::MAX >> 1;
 
 impl Note {
     pub fn encode(&self) -> Bytes {
         let mut out = Vec::new();
-        out.put_u64_le(self.began_ms & !IS_JOINT | if self.is_joint { IS_JOINT } else { 0 });
+        out.put_u64_le(self.began_ms & TIME_BITS);
         out.put_u32_le(self.patience.as_micros().try_into().unwrap_or(u32::MAX));
         for key in &self.keys {
             out.put_u16_le(key.len() as u16);
@@ -70,7 +68,7 @@ impl Note {
             let length = bytes.try_get_u16_le().ok()?;
             keys.push(Bytes::copy_from_slice(bytes.split_off(..usize::from(length))?));
         }
-        Some(Note { began_ms: word & !IS_JOINT, patience, is_joint: word & IS_JOINT != 0, keys })
+        Some(Note { began_ms: word & TIME_BITS, patience, keys })
     }
 }
 
@@ -183,8 +181,11 @@ pub fn reapable_at_ms(entries: &[Entry], entry: &Entry) -> Option<u64> {
 #[test]
 fn a_note_survives_its_encoding_and_a_cut_one_is_refused() {
     let keys = vec![Bytes::from("seat"), Bytes::new(), Bytes::from("cart")];
-    let note = Note { began_ms: 1 << 41, patience: Duration::from_millis(24), is_joint: true, keys };
+    let note = Note { began_ms: 1 << 41, patience: Duration::from_millis(24), keys };
     let bytes = note.encode();
+    let mut with_top_bit = bytes.to_vec();
+    with_top_bit[7] |= 0x80;
+    assert_eq!(Note::decode(&with_top_bit).as_ref(), Some(&note));
     assert_eq!(Note::decode(&bytes), Some(note));
     assert_eq!(Note::decode(&bytes[..bytes.len() - 1]), None);
 }

@@ -2,7 +2,7 @@
 //!
 //! The model of one bucket shows that a bucket is linearizable, so here each read or write of one is a single action.
 //! Two coordinators run beside somebody who tidies up, and in some company: a plain writer and a reader of snapshots,
-//! or somebody who meets intents, or a clock and gets.
+//! or somebody who meets intents, or a clock and gets, or a get that cannot reach the decisions.
 //! Any of them may stop for good at any point. A coordinator's write may get no answer, and land later.
 //!
 //! What each key ought to hold changes at each commit and at each plain write, and every answer is compared with that.
@@ -12,8 +12,8 @@
 
 pub mod salvage;
 
-use protocol::Fate;
-use protocol::transaction::{Decision, Effect, Verdict};
+use protocol::transaction::{Decision, Effect, Look, Verdict};
+use protocol::{Fate, Timeline};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const KEYS: [usize; 2] = [0, 1];
@@ -41,6 +41,7 @@ pub enum Flaw {
     AppliesInDoubt,
     TimeReadBeforeIntents,
     GetPassesClosedKey,
+    OverrulesDecisionOutOfReach,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -77,13 +78,24 @@ struct Meeting {
     verdict: Option<Verdict>,
 }
 
-/// Who else is about. All of them together make 43 million worlds, which pass too.
+/// A get that cannot reach the decisions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct FarGet {
+    key: usize,
+    /// The transaction whose intent it met at its first look.
+    first_met: Option<usize>,
+    /// What its key has ought to hold since then.
+    truths: Vec<Value>,
+}
+
+/// Who else is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Company {
     Meetings,
     PlainCalls,
     LostAnswers,
     Clock,
+    FarGet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -93,6 +105,7 @@ struct World {
     decisions: [Decision; 2],
     coordinators: [Coordinator; 2],
     meeting: Option<Meeting>,
+    far_get: Option<FarGet>,
     /// A transaction that somebody is tidying up, how it has ended, and whether its other key has been dealt with.
     tidying: Option<(usize, Decision, bool)>,
     /// What a snapshot has read, and whether those values have ever been the truth together since.
@@ -126,6 +139,7 @@ enum Action {
     Strike,
     ReadClock,
     Get(usize),
+    LookFromAfar(usize),
 }
 
 struct Transactions(Option<Flaw>);
@@ -207,6 +221,22 @@ impl World {
         (self.is_late && intent.is_none_or(passes)).then(|| self.seen_late[key] = Some(value))
     }
 
+    /// One look of a [`FarGet`], which answers if it may.
+    fn look_from_afar(&mut self, key: usize, flaw: Option<Flaw>) -> Option<()> {
+        let (Key { value, intent }, truth) = (self.keys[key], self.truth[key]);
+        let met = intent.map(|(transaction, _)| transaction);
+        let get = self.far_get.get_or_insert(FarGet { key, first_met: met, truths: vec![truth] }).clone();
+        (get.key == key).then_some(())?;
+        let look = |intent| Look { timeline: Timeline::default(), intent };
+        if met.is_none() || look(met).has_intent_since(&look(get.first_met)) {
+            self.require(get.truths.contains(&value), "a get answers with a value from before it began");
+            self.far_get = None;
+        } else if flaw == Some(Flaw::OverrulesDecisionOutOfReach) {
+            self.carry_out(key, met?, Verdict::Discard);
+        }
+        Some(())
+    }
+
     /// Reads each key, and then each again.
     fn snapshot(&mut self, flaw: Option<Flaw>) -> Option<()> {
         let count = self.snapshot.0.len();
@@ -247,6 +277,7 @@ impl Model for Transactions {
                 ..Default::default()
             }),
             meeting: None,
+            far_get: None,
             tidying: None,
             snapshot: Default::default(),
             has_plain_write: false,
@@ -255,7 +286,8 @@ impl Model for Transactions {
             truth: Default::default(),
             violation: None,
         };
-        let companies = [Company::Meetings, Company::PlainCalls, Company::LostAnswers, Company::Clock];
+        let companies =
+            [Company::Meetings, Company::PlainCalls, Company::LostAnswers, Company::Clock, Company::FarGet];
         let pairs = choices.into_iter().flat_map(|one| choices.map(|other| [one, other]));
         pairs.flat_map(|writes| companies.map(|company| world(company, writes))).collect()
     }
@@ -281,6 +313,7 @@ impl Model for Transactions {
                 GiveUp(0, 1),
             ]),
             Company::Clock => actions.extend([Strike, ReadClock, Get(0), Get(1), Abort(0)]),
+            Company::FarGet => actions.extend([LookFromAfar(0), LookFromAfar(1), Put(1)]),
         }
     }
 
@@ -367,7 +400,12 @@ impl Model for Transactions {
                 is_due.then(|| coordinator.was_late.get_or_insert(world.is_late))?;
             }
             Action::Get(key) => world.get(key, self.0)?,
+            Action::LookFromAfar(key) => world.look_from_afar(key, self.0)?,
             _ => return None,
+        }
+        if let Some(FarGet { key, truths, .. }) = &mut world.far_get {
+            truths.push(world.truth[*key]);
+            truths.dedup();
         }
         for Coordinator { told, has_committed, .. } in world.coordinators {
             let lie = if has_committed { Fate::Dropped } else { Fate::Applied };
@@ -426,6 +464,7 @@ fn each_rule_about_order_is_needed() {
         AppliesInDoubt,
         TimeReadBeforeIntents,
         GetPassesClosedKey,
+        OverrulesDecisionOutOfReach,
     ];
     for flaw in flaws {
         assert!(search(Some(flaw), 2).is_some_and(|failure| !failure.contains("never both")), "{flaw:?}");

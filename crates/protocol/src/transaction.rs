@@ -25,18 +25,14 @@
 //! **A committed decision is removed only after all its intents.** So if somebody sees an intent, and later finds no
 //! decision, either the transaction was aborted or that intent is gone. Removing that very intent is right in both cases.
 //!
-//! # Joint transactions
-//!
-//! The writes of a pipeline need an order, but no atomicity, and none may be refused for the boxes of another. So whoever
-//! finds the decision of such a **joint** transaction out of reach discards the intent, and that tag's write never happens.
-//! Nobody has answered from it, for an intent is applied before its value is read. And its coordinator acknowledges
-//! only a tag in which it has applied the intents itself, or has found the receipt of somebody who has.
+//! **A [`Verdict`] comes only from the decision.** Whoever cannot reach that waits, for others may reach it, and act on it.
+//! Only a get need not, if the intent [came after it began](Look::has_intent_since).
 //!
 //! # If all boxes are restored
 //!
 //! A restore leaves the buckets as they were at one instant, so the argument holds for them. But what a server has
 //! learnt since that instant is no longer true: that an intent is in, what a decision says, that a tag has applied.
-//! So a write that rests on another call is made only in that call's [`Timeline`](crate::Timeline). Otherwise a
+//! So a write that rests on another call is made only in that call's [`Timeline`]. Otherwise a
 //! coordinator begins a new attempt, and whoever tidies up reads the decision again.
 //!
 //! # If the anchor's bucket is lost
@@ -50,6 +46,7 @@
 //!   made a second time.
 
 use crate::doubt::Fate;
+use crate::floor::Timeline;
 
 /// What an intent does to its key if the transaction commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,10 +98,20 @@ pub struct Traces {
     pub lacks_intent: bool,
 }
 
-impl Verdict {
-    /// The verdict on an intent whose decision is out of reach. With `None`, its key must wait.
-    pub fn without_decision(is_joint: bool) -> Option<Verdict> {
-        is_joint.then_some(Verdict::Discard)
+/// What a get has found beside its key's value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Look<Id> {
+    /// That of the step.
+    pub timeline: Timeline,
+    /// The transaction that has an intent there.
+    pub intent: Option<Id>,
+}
+
+impl<Id: PartialEq> Look<Id> {
+    /// Whether its intent was written after the get's `first` look. The value beside it was then the key's value, for no
+    /// transaction commits before its intents are in. So the get may answer with that, whatever the decision says.
+    pub fn has_intent_since(&self, first: &Look<Id>) -> bool {
+        self.timeline == first.timeline && self.intent != first.intent
     }
 }
 

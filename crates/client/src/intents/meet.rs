@@ -12,16 +12,15 @@ use fabric::Time;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Note, TransactionId, Version};
-use protocol::transaction::{Decision, Effect, Verdict};
+use protocol::transaction::{Decision, Effect, Look, Verdict};
 use protocol::{Fate, Timeline};
 use replica::Node;
 
 use crate::config::Config;
 use crate::error::Error;
-use crate::reach::{is_out_of_reach, prompt_replicas};
 use crate::recall::Recall;
 use crate::shared::Shared;
-use crate::types::Found;
+use crate::types::{Found, Sight};
 use crate::update::node_cache::NodeCache;
 use crate::update::{BLOCKED, CROWDED, LAPSED, MOVED, Needs, Noted, ShortValues, Update};
 use crate::write::call::{Origin, Trail};
@@ -39,8 +38,6 @@ const KEPT_ROUND_TRIPS: u32 = 64;
 const PAUSES_MIN: u32 = 48;
 /// One transaction has at most this many calls in flight.
 pub const CALLS_AT_ONCE_MAX: usize = 256;
-/// So many looks in a row must find boxes late. One would be enough for a pause of this process.
-const OUT_LOOKS: u32 = 4;
 /// Others abort a slow transaction once it has shown no life for about this long.
 pub const SLOW_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -312,33 +309,30 @@ impl<'a> Errand<'a> {
     }
 
     /// Does with a tag's intents as `verdict` says, unless they have got a stay. It leaves a receipt if it applies them,
-    /// and none at all if it knows that they are the transaction's `last`. Returns whether it has applied them, or found a receipt.
+    /// and none at all if it knows that they are the transaction's `last`. Returns the verdict that has counted.
     pub async fn carry_out(
         self,
         (id, anchor): (TransactionId, &Bytes),
         Place { key, trail, staged }: Place,
         mut verdict: Verdict,
         is_last: bool,
-    ) -> Result<bool, Error> {
+    ) -> Result<Verdict, Error> {
         let (keys, mut stays_known) = ([key], 0);
         loop {
             let staged = staged.clone();
             let write = move |update: &mut Update| {
                 update.take_at_hand(&staged);
                 let new_stays = update.stays(id).filter(|&stays| stays != stays_known);
-                let is_applied =
-                    update.has_receipt(id) || (verdict == Verdict::Apply && update.stays(id).is_some());
                 if new_stays.is_none() && is_last {
                     update.carry_out(id, verdict);
                     update.remove_receipt(id);
                 } else if new_stays.is_none() {
                     update.carry_out_with_receipt(id, verdict);
                 }
-                (new_stays, is_applied)
+                new_stays
             };
-            let (new_stays, is_applied) =
-                self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await?;
-            let Some(stays) = new_stays else { return Ok(is_applied) };
+            let new_stays = self.repeatable(&keys, Needs::HEADER_ONLY, trail.clone(), write).await?;
+            let Some(stays) = new_stays else { return Ok(verdict) };
             (stays_known, verdict) = (stays, self.decision(id, anchor, true).await?.0.verdict());
         }
     }
@@ -349,7 +343,7 @@ impl<'a> Errand<'a> {
         self,
         (id, anchor): (TransactionId, &Bytes),
         key: &Bytes,
-    ) -> Result<bool, Error> {
+    ) -> Result<Verdict, Error> {
         let carry_out = async |errand: Errand| {
             let (decision, _) = errand.decision(id, anchor, true).await?;
             errand.carry_out((id, anchor), key.clone().into(), decision.verdict(), true).await
@@ -390,16 +384,8 @@ impl<'a> Errand<'a> {
         if geometry.tag_hash(anchor) == geometry.tag_hash(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
-        if let Some(verdict) = Verdict::without_decision(intent.note.is_joint) {
-            let (verdict, pulse) = match select(pin!(self.until_out(anchor)), pin!(decision)).await {
-                Either::Right((Err(Error::Unavailable), _)) if self.is_out(anchor) => (verdict, None),
-                Either::Right((decision, _)) => decision.map(|(it, pulse)| (it.verdict(), pulse))?,
-                Either::Left(_) => (verdict, None),
-            };
-            return self.act_on(intent, verdict).await.map(|()| (verdict, pulse));
-        }
         // Its coordinator may remove the intent while the anchor's boxes are out. That takes it up to a timeout.
-        let until_gone = pin!(async { while !self.is_gone_soon(intent).await {} });
+        let until_gone = pin!(self.until_gone(intent));
         let (decision, pulse) = match select(pin!(decision), until_gone).await {
             Either::Left((Err(Error::Unavailable), until_gone)) => {
                 let age_ms = self.shared.context().clock.now().unix_ms().saturating_sub(intent.note.began_ms);
@@ -421,29 +407,19 @@ impl<'a> Errand<'a> {
         Ok(())
     }
 
-    fn is_out(self, key: &[u8]) -> bool {
-        let era = self.shared.node.era();
-        is_out_of_reach(&era, era.map.partition(era.map.locate(key).0.partition))
-    }
-
-    /// Waits until two boxes of `key` are out, or have been late for a quarter of the timeout.
-    async fn until_out(self, key: &[u8]) {
-        let mut late_looks = 0;
-        while late_looks < OUT_LOOKS && !self.is_out(key) {
-            self.shared.host().sleep(self.shared.timeout / 4 / OUT_LOOKS).await;
-            let era = self.shared.node.era();
-            let prompt = prompt_replicas(&era, era.map.partition(era.map.locate(key).0.partition));
-            late_looks = if prompt < 2 { late_looks + 1 } else { 0 };
-        }
-    }
-
-    /// Waits for an eighth of the time that is left, and looks whether an intent is gone.
-    async fn is_gone_soon(self, &Noted { id, ref key, .. }: &Noted) -> bool {
-        let pause = self.time_left().unwrap_or_default() / 8;
-        self.shared.host().sleep(pause.max(self.shared.context().timing.tick)).await;
+    /// Looks less and less often, until an intent is gone.
+    async fn until_gone(self, &Noted { id, ref key, .. }: &Noted) {
+        let (context, keys) = (self.shared.context(), std::slice::from_ref(key));
+        let errand = Errand { progress: None, timeline: None, ..self };
         let look = move |update: &mut Update| update.has_intent_of(id);
-        let (errand, keys) = (Errand { progress: None, timeline: None, ..self }, std::slice::from_ref(key));
-        errand.repeatable(keys, Needs::HEADER_ONLY, None, look).await == Ok(false)
+        let mut pause = context.patience();
+        loop {
+            pause = (2 * pause).min(self.time_left().unwrap_or_default() / 8).max(context.timing.tick);
+            self.shared.host().sleep(pause).await;
+            if errand.repeatable(keys, Needs::HEADER_ONLY, None, look).await == Ok(false) {
+                return;
+            }
+        }
     }
 
     /// Whether the transaction of an intent is pending, and shows a sign of life in half of the time that is left.
@@ -563,11 +539,7 @@ impl<'a> Errand<'a> {
         // What a dead coordinator has left takes room too, but only this call's last resort is to tidy up after it.
         for noted in committed.into_iter().filter(|_| intents.iter().all(is_own)) {
             let decision = if noted.is_receipt { self.trace(&noted).await? } else { Some(noted) };
-            // The coordinator of a joint one must find its intents or their receipts.
-            let age = |it: &Noted| self.shared.context().clock.now().unix_ms().abs_diff(it.note.began_ms);
-            let is_at_work =
-                |it: &Noted| it.note.is_joint && Duration::from_millis(age(it)) < self.shared.timeout / 2;
-            let Some(decision) = decision.filter(|it| !is_at_work(it)) else { continue };
+            let Some(decision) = decision else { continue };
             let others = decision.note.keys.into_iter().map(Place::from).collect();
             self.conclude(decision.id, decision.key, others).await?;
         }
@@ -597,25 +569,30 @@ impl<'a> Errand<'a> {
             if update.lacks_key() {
                 update.fail(MOVED);
             }
-            let rank = update.sight(&key).rank;
+            let Sight { rank, timeline, .. } = update.sight(&key);
             let found = update.get(&key).map_or(Found::Absent(rank), |item| Found::Present(item, rank));
             let has_expired =
                 matches!(&found, Found::Present(item, _) if update.has_passed(item.expires_at_ms()));
-            (found, has_expired, update.effect_on_keys().map(|effect| (effect, update.intents())))
+            (found, has_expired, timeline, update.effect_on_keys().map(|effect| (effect, update.intents())))
         };
         let needs = Needs::Intents { values: true, notes: true };
-        let (mut times_blocked, mut is_first_look) = (0, true);
+        let (mut times_blocked, mut first_look) = (0, None);
         loop {
-            match self.repeatable(&keys, needs, None, look.clone()).await? {
-                (_, true, _) => self.clear(BLOCKED, &keys, None, &mut times_blocked).await?,
-                (found, _, None | Some((Effect::Keep, _))) => return Ok(found),
-                (found, _, Some((_, intents))) => {
-                    if self.may_read_past(&intents?, is_first_look).await? {
-                        return Ok(found);
-                    }
-                }
+            let (found, has_expired, timeline, met) =
+                self.repeatable(&keys, needs, None, look.clone()).await?;
+            let (effect, intents) = met.unwrap_or((Effect::Keep, Ok(Vec::new())));
+            if effect == Effect::Keep && !has_expired {
+                return Ok(found);
             }
-            is_first_look = false;
+            let (intents, is_first_look) = (intents?, first_look.is_none());
+            let look = Look { timeline, intent: intents.first().map(|intent| intent.id) };
+            let first_look = first_look.get_or_insert(look);
+            if has_expired {
+                self.clear(BLOCKED, &keys, None, &mut times_blocked).await?;
+            } else if look.has_intent_since(first_look) || self.may_read_past(&intents, is_first_look).await?
+            {
+                return Ok(found);
+            }
         }
     }
 

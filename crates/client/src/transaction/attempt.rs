@@ -182,8 +182,7 @@ impl Coordinator {
         let note = |tags: &[Tag], has_aliases| {
             let name =
                 |tag: &Tag| if has_aliases { geometry.abbreviate(&tag.keys[0]) } else { tag.keys[0].clone() };
-            Note { began_ms, patience, is_joint: self.is_joint, keys: tags.iter().map(name).collect() }
-                .encode()
+            Note { began_ms, patience, keys: tags.iter().map(name).collect() }.encode()
         };
         if note(&self.tags[1..], false).len() > VALUE_BYTES_MAX.min(geometry.value_bytes_max()) {
             return Err(NAMES_TOO_LONG);

@@ -11,8 +11,8 @@
 //! moved. It is a speed-up, and its caller can make the updates one by one instead. So it waits for no rival, and for no box
 //! for long, and neither begins nor commits while any box is out or late.
 //!
-//! If two boxes of the anchor fail meanwhile, others [discard](Verdict::without_decision) the intents that they meet. So a leg
-//! counts as done only once it has been applied. Then it needs no receipt either.
+//! If two boxes of the anchor fail meanwhile, its other keys wait for them, as those of any transaction do. Its legs leave no
+//! receipts, so a salvage of the anchor's bucket could drop one that has not been applied. Until then a leg does not count as done.
 //!
 //! A leg that has found a deadline still ahead is right only until then. So it must close its keys, as all others must, and
 //! the transaction commits only if that deadline is still ahead once all have. A leg that is told the time does not fit.
@@ -208,7 +208,7 @@ impl Coordinator {
             let place = Place { key, trail: None, staged: values };
             // The commit has applied the anchor's.
             let mut outcome =
-                if (number, verdict) == (0, Verdict::Apply) { Ok(true) } else { Err(Error::Busy) };
+                if (number, verdict) == (0, Verdict::Apply) { Ok(verdict) } else { Err(Error::Busy) };
             while outcome == Err(Error::Busy) {
                 outcome = errand.carry_out((id, &anchor), place.clone(), verdict, true).await;
                 if (&outcome, verdict) == (&Err(LAPSED), Verdict::Apply) {
@@ -218,7 +218,7 @@ impl Coordinator {
                     errand.pause(errand.shared.context().timing.tick).await;
                 }
             }
-            due.iter().filter(|_| outcome == Ok(true)).for_each(|key| summon(errand.shared, key));
+            due.iter().filter(|_| outcome == Ok(Verdict::Apply)).for_each(|key| summon(errand.shared, key));
             outcome
         };
         let numbers = Vec::from_iter(sent.iter().map(|it| it.number));
@@ -227,6 +227,6 @@ impl Coordinator {
         let left = numbers.into_iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
         left.for_each(|(number, _)| attempt.note_sent(number, Arc::default()));
         self.tidy_up(attempt, fate);
-        outcomes.into_iter().map(|outcome| outcome == Ok(true)).collect()
+        outcomes.into_iter().map(|outcome| outcome == Ok(Verdict::Apply)).collect()
     }
 }

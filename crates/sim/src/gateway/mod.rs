@@ -7,6 +7,7 @@ mod backlogs;
 mod blocking;
 mod cached_gets;
 mod calm;
+mod cut_batches;
 mod cut_off;
 mod deadlines;
 mod events;

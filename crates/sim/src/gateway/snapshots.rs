@@ -3,8 +3,10 @@
 use futures::future::join_all;
 
 use super::calm::{ONE_WAY, play};
+use super::cut_batches::{play_on_six_boxes, two_boxes_and_keys_elsewhere};
 use super::order::Sighting;
 use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, run_seeds};
+use crate::pool::Pool;
 use crate::recipe::ms;
 
 const READERS: usize = 8;
@@ -78,6 +80,47 @@ fn a_snapshot_shows_all_of_a_transaction_or_none() {
         let is_torn = |(_, numbers): &(_, Vec<usize>)| numbers.iter().any(|&it| it != numbers[0]);
         snapshots.into_iter().flatten().find(is_torn).map_or(Ok(()), |torn| Err(format!("torn: {torn:?}")))
     });
+}
+
+/// The links to the boxes of one key are held up at each moment of an `MGET` in turn, while another gateway writes both keys.
+#[test]
+fn a_snapshot_whose_gets_lie_on_both_sides_of_a_transaction_shows_all_of_it_or_none() {
+    for (held_after, is_cached) in (0..4).flat_map(|trips| [(trips, false), (trips, true)]) {
+        let verdict = play_on_six_boxes(async move |scene: Scene| {
+            let Pool { world, network, .. } = &*scene.pool;
+            let (out, far) = two_boxes_and_keys_elsewhere(&scene.pool, "near");
+            let keys = [far[0].clone(), "near".into()];
+            let [mut reader, mut writer] = [0, 1].map(|thread| scene.connect_with(thread, 10_000));
+            let set_both = |number| [format!("MSET {} {number} {} {number}", keys[0], keys[1])];
+            writer.pipeline(&set_both(1)).await;
+            world.sleep(ms(100)).await;
+            if is_cached {
+                read_all(&mut reader, &keys).await.map_err(|error| error.to_string())?;
+            }
+            let transfer = async {
+                world.sleep(2 * ONE_WAY * held_after).await;
+                let gateway = scene.threads.borrow()[0].process.clone();
+                for model in &out {
+                    network.cut(Some(gateway.clone()), Some(model.process()), world.now() + ms(200));
+                }
+                world.sleep(ms(20)).await;
+                writer.pipeline(&set_both(2)).await
+            };
+            let read = async {
+                world.sleep(ONE_WAY / 2).await;
+                read_all(&mut reader, &keys).await.map_err(|error| error.to_string())
+            };
+            match futures::join!(read, transfer) {
+                (Ok(Some(numbers)), written) if numbers[0] == numbers[1] && written == ["+OK"] => {
+                    scene.pool.count("waited", u64::from(numbers[0] == 2));
+                    Ok(())
+                }
+                outcome => Err(format!("{outcome:?}")),
+            }
+        });
+        assert_eq!(verdict.failure, None, "after {held_after} round trips, cached: {is_cached}");
+        assert!(held_after > 0 || verdict.counts["waited"] == 1, "the test has gone blunt");
+    }
 }
 
 #[test]

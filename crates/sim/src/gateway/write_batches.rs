@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
@@ -15,15 +14,15 @@ use crate::pool::Pool;
 use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
-const KEYS: usize = 16;
+pub const KEYS: usize = 16;
 /// Enough for a whole pipeline to arrive at once.
-const BUFFER_BYTES: usize = 100_000;
+pub const BUFFER_BYTES: usize = 100_000;
 
 fn for_keys(command: impl Fn(usize) -> String) -> Vec<String> {
     (0..KEYS).map(command).collect()
 }
 
-fn boxes_of(pool: &Pool, key: &str) -> BTreeSet<String> {
+pub fn boxes_of(pool: &Pool, key: &str) -> BTreeSet<String> {
     let map = pool.map().expect("a box shows the map");
     map.replicas(map.locate(key.as_bytes()).0.partition).map(|it| it.address.to_string()).collect()
 }
@@ -170,75 +169,6 @@ fn the_writes_of_a_pipeline_are_served_though_the_boxes_of_one_are_out() {
         is_right.then_some(()).ok_or(format!("{replies:?}"))
     });
     assert_eq!(verdict.failure, None);
-}
-
-/// Two boxes of the first key are cut off so long `after` a batch was sent. With `crashes`, its gateway dies at that moment too.
-/// Counts the runs in which another client has had to discard an intent.
-async fn lose_the_decision(scene: Scene, after: Duration, crashes: bool) -> Result<(), String> {
-    let Pool { world, network, .. } = &*scene.pool;
-    world.sleep(ms(3000)).await;
-    let near = boxes_of(&scene.pool, "first");
-    let out = Vec::from_iter(network.boxes.iter().filter(|it| near.contains(&it.address)).take(2));
-    let is_far = |key: &String| out.iter().all(|it| !boxes_of(&scene.pool, key).contains(&it.address));
-    let keys = Vec::from_iter((0..1000).map(|number| format!("k{number}")).filter(is_far).take(KEYS));
-    let for_all = |command: &str| Vec::from_iter(keys.iter().map(|key| command.replace('$', key)));
-    let [mut writer, mut reader] = [0, 1].map(|thread| scene.connect_with(thread, BUFFER_BYTES));
-    for write in [for_all("SET $ 0"), vec!["SET first 0".into()]].concat() {
-        writer.pipeline(&[write]).await;
-    }
-    let fail_and_append = async {
-        world.sleep(after).await;
-        for (model, thread) in out.iter().flat_map(|model| [(model, 0), (model, 1)]) {
-            let gateway = scene.threads.borrow()[thread].process.clone();
-            network.cut(Some(gateway), Some(model.process()), world.now() + 3 * TIMEOUT);
-        }
-        crashes.then(|| scene.restart_gateway(0));
-        let began_at = world.now();
-        (reader.pipeline(&for_all("APPEND $ +")).await, world.now() - began_at)
-    };
-    let writes = [vec!["SET first 1".into()], for_all("SET $ 1")].concat();
-    let (replies, (appended, took)) = join!(writer.pipeline(&writes), fail_and_append);
-    if !appended.iter().all(|reply| reply.starts_with(':')) {
-        return Err(format!("keys are refused for the boxes of another: {appended:?}"));
-    }
-    world.sleep(4 * TIMEOUT).await;
-    let values = reader.pipeline(&for_all("GET $")).await;
-    for (reply, value) in replies.iter().skip(1).zip(&values) {
-        if (reply == "+OK" && value == "0+") || (reply.starts_with("-UNAVAILABLE") && value != "0+") {
-            return Err(format!("{replies:?} have left {values:?}"));
-        }
-    }
-    scene.pool.count("discards", u64::from(took > TIMEOUT / 5 && values.iter().any(|it| it == "0+")));
-    Ok(())
-}
-
-fn lose_the_decision_at_each_moment(crashes: bool) {
-    let mut discards = 0;
-    for after in (1..40).map(|round| ms(round) * 3 / 2) {
-        let world = World::new(0, false);
-        let weather = Weather { delay: ms(1), is_steady: true, ..Weather::CALM };
-        let mut recipe = Recipe { spares: 0, card: None, drift: false, weather, ..Recipe::draw(&world.dice) };
-        crate::scenarios::make_roomy(&mut recipe, 6, 8);
-        (recipe.client.timeout, recipe.client.timing) = (TIMEOUT, Default::default());
-        (recipe.wall_skew_ms, recipe.wrong_clock, recipe.meta.idle_sweep_every) = (0, None, ms(60_000));
-        (recipe.lease_slots, recipe.scratch_bytes) = (32, 4 * recipe.scratch_bytes);
-        let verdict = run(Pool::new(world, recipe), async move |pool| {
-            lose_the_decision(Scene::open(pool, 1).await?, after, crashes).await
-        });
-        assert_eq!(verdict.failure, None, "after {after:?}");
-        discards += verdict.counts.get("discards").unwrap_or(&0);
-    }
-    assert!(discards > 0, "the test has gone blunt");
-}
-
-#[test]
-fn the_keys_of_a_batch_are_served_while_its_decision_is_out_of_reach() {
-    lose_the_decision_at_each_moment(false);
-}
-
-#[test]
-fn the_keys_of_a_batch_are_served_though_its_gateway_is_gone_too() {
-    lose_the_decision_at_each_moment(true);
 }
 
 #[test]
