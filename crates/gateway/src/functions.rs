@@ -16,9 +16,8 @@ use crate::resp::reply::{Reply, quoted};
 use crate::resp::words::whole;
 use crate::setting::Contents;
 
-pub const UNREADABLE: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot read the pool's functions; nothing was changed, try again",
-);
+pub const UNREADABLE: Reply =
+    Reply::unavailable("this gateway cannot read the pool's functions; nothing was changed, try again");
 const OF_ANOTHER_RELEASE: Reply = Reply::fixed_error(
     "ERR this release cannot read the pool's functions; use FUNCTION FLUSH, and load them again",
 );

@@ -33,15 +33,15 @@ const HELPERS_AT_ONCE: usize = 2;
 const TAG_QUEUES: usize = 256;
 const PROCESSOR_SECONDS_MAX: u64 = 1;
 
-const CANNOT_START: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot start a process for a slow script; nothing was changed, see its log",
+const CANNOT_START: Reply = Reply::unavailable(
+    "this gateway cannot start a process for a slow script; nothing was changed, see its log",
 );
-const STOPPED: Reply = Reply::fixed_error(
-    "ERR the script ran for a whole second, or overflowed its stack; nothing was changed, make it do less",
+const STOPPED: Reply = Reply::limit(
+    "the script ran for a whole second, or overflowed its stack; nothing was changed, make it do less",
 );
 
 const KILLED: Reply =
-    Reply::fixed_error("UNAVAILABLE the process of a slow script was killed; nothing was changed, try again");
+    Reply::unavailable("the process of a slow script was killed; nothing was changed, try again");
 
 /// What a helper has asked, and where the answer goes.
 type Question = (Vec<u8>, mpsc::Sender<Vec<u8>>);

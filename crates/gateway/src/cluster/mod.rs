@@ -21,7 +21,7 @@ pub use self::known_map::KnownMap;
 use self::listing::Overlap;
 use self::origins::{NEWS_BEATS, Origins, origin_of};
 pub use self::slot_map::{Card, SlotMap};
-use crate::resp::reply::Reply;
+use crate::resp::reply::{Cause, Reply};
 
 /// A connection keeps its map this long, so that threads do not meet at the lock for every command.
 const MAP_AGE_MAX: Duration = Duration::from_millis(20);
@@ -35,8 +35,9 @@ const BEATS_UNTIL_SAID: u32 = 3;
 /// missed it. Until then they would not list its keys.
 const BEATS_UNTIL_TOLD: u32 = 5;
 
-pub const CLUSTER_DOWN: Reply = Reply::fixed_error(
-    "CLUSTERDOWN this gateway is cut off from the key's boxes; nothing was changed, try another",
+pub const CLUSTER_DOWN: Reply = Reply::refused(
+    Cause::ClusterDown,
+    "this gateway is cut off from the key's boxes; nothing was changed, try another",
 );
 
 pub struct Cluster {

@@ -13,9 +13,6 @@ use crate::resp::glob::{self, Glob};
 use crate::resp::reply::{Answer, Form, Listing, Reply, integer};
 use crate::resp::words::{lowercase, option_name, parse_cursor, parse_integer};
 
-/// How the error begins for a limit that Redis lacks.
-pub const LIMIT: &str = "ERR beyond a limit: ";
-
 /// A reply with more elements is a [`Listing`].
 const AT_ONCE_MAX: u64 = 1024;
 
@@ -25,7 +22,7 @@ fn refusal(error: Error) -> Reply {
         Error::WrongType => Reply::WRONG_TYPE,
         Error::NoGroup => Reply::error(format!("NOGROUP {error}")),
         Error::NotANumber | Error::Refused(_) => Reply::error(format!("ERR {error}")),
-        Error::Spent | Error::Limit(_) => Reply::error(format!("{LIMIT}{error}")),
+        Error::Spent | Error::Limit(_) => Reply::beyond_limit(error),
     }
 }
 

@@ -53,9 +53,7 @@ pub async fn for_whole_pool(session: &mut Session, words: &[Bytes]) -> Answer {
     let worker = &session.store.worker;
     let sets_events = reply == Reply::OK && words[2..].iter().step_by(2).any(|name| name_in(name) == EVENTS);
     if sets_events && !worker.shared.mesh.spread_events(&*worker.host).await {
-        return Err(Reply::fixed_error(
-            "UNKNOWN this gateway has the setting, but others may not have it yet",
-        ));
+        return Err(Reply::unknown("this gateway has the setting, but others may not have it yet"));
     }
     Ok(reply)
 }

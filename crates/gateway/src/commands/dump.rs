@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use client::{Start, VALUE_BYTES_MAX, ValueKind};
 
-use super::collections::{self, LIMIT};
+use super::collections::{self};
 use super::expiry::{Clock, set_deadline};
 use super::hashes;
 use super::strings::TOO_LONG;
@@ -70,7 +70,7 @@ pub fn restore(draft: &mut Draft, words: &[Bytes]) -> Answer {
     match value.ok_or(Reply::fixed_error("ERR DUMP payload version or checksum are wrong"))? {
         Ok(rdb::Value::String(string)) if string.len() > VALUE_BYTES_MAX => return Err(TOO_LONG),
         Ok(rdb::Value::String(string)) => draft.put(key, string.into(), None),
-        Ok(rdb::Value::Foreign(kind)) => return Err(Reply::error(format!("{LIMIT}the pool has no {kind}"))),
+        Ok(rdb::Value::Foreign(kind)) => return Err(Reply::beyond_limit(format!("the pool has no {kind}"))),
         Ok(value) if value.is_empty() => return Err(BAD_FORMAT),
         Ok(value) => {
             // A hash ends with its last field.
@@ -83,7 +83,7 @@ pub fn restore(draft: &mut Draft, words: &[Bytes]) -> Answer {
             draft.expire(key, lent_ms);
         }
         Err(rdb::Error::TooLarge) => {
-            return Err(Reply::error(format!("{LIMIT}RESTORE writes at most 1 MiB; use `ppool import`")));
+            return Err(Reply::beyond_limit("RESTORE writes at most 1 MiB; use `ppool import`"));
         }
         Err(_) => return Err(BAD_FORMAT),
     }

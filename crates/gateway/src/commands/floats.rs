@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::resp::reply::Reply;
 
 pub const BEYOND_FLOATS: Reply =
-    Reply::fixed_error("ERR a float must be decimal, below 1.8e308, and 0 or above 5e-324");
+    Reply::limit("a float must be decimal, below 1.8e308, and 0 or above 5e-324");
 /// As in Redis.
 const FLOAT_BYTES_MAX: usize = (5 << 10) - 1;
 const PLACES: usize = 17;

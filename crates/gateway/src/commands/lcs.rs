@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::collections::{LIMIT, number};
+use super::collections::number;
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply, integer};
 use crate::resp::words::option_name;
@@ -64,8 +64,8 @@ pub fn lcs(draft: &mut Draft, words: &[Bytes]) -> Answer {
     if only_length && with_places {
         return Err(Reply::fixed_error("ERR If you want both the length and indexes, please just use IDX."));
     } else if one.len() * other.len() > CELLS_MAX {
-        return Err(Reply::error(format!(
-            "{LIMIT}the lengths of the strings of LCS may multiply to {CELLS_MAX}"
+        return Err(Reply::beyond_limit(format!(
+            "the lengths of the strings of LCS may multiply to {CELLS_MAX}"
         )));
     } else if !draft.spend(2 * (one.len() + 1) * (other.len() + 1)) {
         return Ok(Reply::Nil);

@@ -119,9 +119,9 @@ pub async fn prepare(session: &mut Session, name: &str, words: &[Bytes]) -> Resu
     // A simulated client has no address.
     let Ok(peer) = session.client().address.parse::<SocketAddr>() else { return Ok(()) };
     let check = shared.guesses.check(peer.ip(), || credentials.are_right(&shared.users));
-    let no_turn = "UNAVAILABLE too many passwords from this address wait for their check; try again";
+    let no_turn = "too many passwords from this address wait for their check; try again";
     let is_right =
-        Box::pin(session.store.wait(session.store.worker.now(), check, Reply::fixed_error(no_turn))).await?;
+        Box::pin(session.store.wait(session.store.worker.now(), check, Reply::unavailable(no_turn))).await?;
     if is_right {
         return Ok(());
     }

@@ -67,7 +67,6 @@ pub use self::subcommand::{bad_subcommand, check_subcommand};
 use crate::draft::Draft;
 use crate::lua::script_cache::CacheDraft;
 use crate::pubsub::message::Kind;
-use crate::resp::glob;
 use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply};
 use crate::resp::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 use crate::stats::activity::Label;
@@ -787,17 +786,7 @@ pub fn needs_of(requests: &[Request]) -> Needs {
 
 /// Whether a command has failed with this reply that Redis would have carried out.
 fn is_own_limit(reply: &Reply) -> bool {
-    [
-        Reply::TOO_LARGE,
-        strings::TOO_LONG,
-        floats::BEYOND_FLOATS,
-        expiry::TOO_LATE,
-        glob::TOO_LONG,
-        pubsub::TOO_LONG,
-        Reply::Deferred,
-    ]
-    .contains(reply)
-        || matches!(reply, Reply::Error(text) if text.starts_with(collections::LIMIT) || text.starts_with("CORRUPT "))
+    matches!(reply, Reply::Refused(..) | Reply::Deferred)
 }
 
 /// Runs those of `requests` that run on a draft, in order. After an error the draft has no changes.

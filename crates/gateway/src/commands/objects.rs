@@ -78,10 +78,7 @@ pub fn object(draft: &mut Draft, words: &[Bytes]) -> Answer {
         }
         (b"encoding", Some(ValueKind::HASH)) => Ok(Reply::bulk("listpack")),
         (b"encoding", _) => collections::read(draft, key, encoding).map(Reply::bulk),
-        _ => Err(Reply::error(format!(
-            "{}the pool does not track when or how often a key is used",
-            collections::LIMIT
-        ))),
+        _ => Err(Reply::beyond_limit("the pool does not track when or how often a key is used")),
     }
 }
 

@@ -14,12 +14,12 @@ use crate::store::session::Session;
 
 /// Each message's channel is matched against every pattern.
 const CHANNEL_BYTES_MAX: usize = 4 << 10;
-pub const TOO_LONG: Reply = Reply::fixed_error("ERR a channel's name may have at most 4 KiB");
-const TOO_MANY: Reply = Reply::fixed_error(
-    "ERR this gateway has as many subscriptions as it can hold; use more gateways, or raise --memory-mib",
+pub const TOO_LONG: Reply = Reply::limit("a channel's name may have at most 4 KiB");
+const TOO_MANY: Reply = Reply::limit(
+    "this gateway has as many subscriptions as it can hold; use more gateways, or raise --memory-mib",
 );
-const UNLINKED: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot reach the pool, or a gateway that publishes; see its log, and try again",
+const UNLINKED: Reply = Reply::unavailable(
+    "this gateway cannot reach the pool, or a gateway that publishes; see its log, and try again",
 );
 
 /// The words of PUBLISH or SPUBLISH.

@@ -11,7 +11,6 @@ use types::{Order, SortedSet};
 
 use crate::commands::{Action, Keys, Request, databases, hashes, sorted_sets, streams, strings};
 use crate::draft::{Draft, Fixed};
-use crate::resp::reply::Reply;
 use crate::resp::words::{option_name, parse_integer};
 
 /// What one [replay] may use.
@@ -174,9 +173,9 @@ impl Replay<'_, '_> {
     pub fn apply(&mut self, write: &Write) -> Result<(), String> {
         let request =
             write.request().filter(|it| self.has_one_result(it)).ok_or("it may have another result here")?;
-        match request.apply(self.0) {
+        match request.apply(self.0).error_text() {
             // A run that lacks nodes goes on, to find all that it lacks.
-            Reply::Error(text) if !self.0.is_void() => {
+            Some(text) if !self.0.is_void() => {
                 Err(format!("{} was answered: {text}", request.command.name.to_uppercase()))
             }
             _ => Ok(()),

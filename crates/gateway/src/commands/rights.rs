@@ -16,9 +16,8 @@ use crate::store::session::Session;
 use crate::users::catalogue::Category;
 use crate::users::{Context, Deed, Denial, Denials, Reason, Use, User, catalogue};
 
-const DATABASE_IN_DOUBT: Reply = Reply::fixed_error(
-    "UNAVAILABLE a SELECT before this command was refused; nothing was changed, send both again",
-);
+const DATABASE_IN_DOUBT: Reply =
+    Reply::unavailable("a SELECT before this command was refused; nothing was changed, send both again");
 
 /// Whose script it is, and where it begins.
 pub struct Scope {

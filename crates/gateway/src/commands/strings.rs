@@ -12,8 +12,7 @@ use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply, integer, quoted};
 use crate::resp::words::{lowercase, option_name};
 use crate::store::PutCondition;
 
-pub const TOO_LONG: Reply =
-    Reply::fixed_error("ERR string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");
+pub const TOO_LONG: Reply = Reply::limit("string exceeds maximum allowed size (proto-max-bulk-len) of 1 MiB");
 /// Redis refuses a longer string too. So that fails only its own command, and a script may catch it.
 pub const BYTES_MAX_IN_REDIS: usize = 512 << 20;
 const TOO_LONG_FOR_REDIS: Reply =

@@ -7,7 +7,7 @@ use super::Connection;
 use super::feed::Feed;
 use crate::cluster::CLUSTER_DOWN;
 use crate::commands::tracking;
-use crate::resp::reply::Reply;
+use crate::resp::reply::{Cause, Reply};
 use crate::stats::activity::{Finished, Label};
 use crate::store::session::{Muting, Session};
 use crate::store::{Access, Store};
@@ -59,7 +59,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             let mut reply = self.redirector.reword(done.reply);
             if has_ended {
                 continue;
-            } else if matches!(reply, Reply::Error(_)) {
+            } else if reply.cause().is_some() {
                 if self.must_close_at(&reply, may_be_sent_again, &turn) {
                     (has_ended, self.session.quitting) = (true, true);
                     continue;
@@ -86,7 +86,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let is_blocked_at_stop = turn.may_block && *error == Reply::STOPPING && may_be_sent_again;
         // A client that takes no replies counts on its commands. And if CLIENT REPLY is refused, it expects other replies.
         let may_be_muted = self.session.muting != Muting::Nothing || self.intake.habits.changes_replies;
-        let is_failure = error.is_unavailable_or_unknown() || *error == client::Error::Full.into();
+        let is_failure = matches!(error.cause(), Some(Cause::Unavailable | Cause::Unknown | Cause::Full));
         is_blocked_at_stop || (may_be_muted && is_failure)
     }
 

@@ -56,11 +56,11 @@ const SHORT_UNSENT_BYTES_MAX: usize = RESERVE_BYTES / 8;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 // These are short, for there may be millions.
-const TOO_SLOW: Reply = Reply::fixed_error(
-    "UNAVAILABLE the pipeline takes too long; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
+const TOO_SLOW: Reply = Reply::unavailable(
+    "the pipeline takes too long; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
 );
-const TOO_LONG: Reply = Reply::fixed_error(
-    "UNAVAILABLE the pipeline is longer than this gateway can hold; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
+const TOO_LONG: Reply = Reply::unavailable(
+    "the pipeline is longer than this gateway can hold; send this again. To wait instead, use CLIENT PATIENT ON or ppool gateway --patient",
 );
 
 struct Connection<R, W> {

@@ -95,13 +95,13 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
                 has_run = true;
             }
             Ok(Outcome { reply, .. }) => {
-                if keys.len() == 1 && !matches!(reply, Reply::Error(_)) {
+                if keys.len() == 1 && !reply.is_error() {
                     place.settle();
                 }
                 return Ok(reply);
             }
             // It has taken nothing, and was right to wait when it last saw its keys.
-            Err(Reply::Error(text)) if has_run && text.starts_with("UNAVAILABLE") => {}
+            Err(error) if has_run && error.is_unavailable() => {}
             Err(error) => return Err(error),
         }
         place.block();

@@ -5,7 +5,7 @@ use crate::execute;
 use crate::execute::transaction::Transaction;
 use crate::execute::{blocking, functions, script_command};
 use crate::lua::script_cache::CacheDraft;
-use crate::resp::reply::{Answer, Reply};
+use crate::resp::reply::{Answer, Cause, Reply};
 use crate::resp::request::is_of_skipped_watch;
 use crate::store::session::Session;
 
@@ -18,7 +18,7 @@ pub async fn run(
     let request = match request {
         Ok(request) => request,
         Err(error) if error == Reply::wrong_arity("exec") => return Err(transaction.abort(error)),
-        Err(error) if error.is_of_exec() => {
+        Err(error) if error.cause() == Some(Cause::ExecDenied) => {
             *transaction = Transaction::default();
             return Err(error);
         }

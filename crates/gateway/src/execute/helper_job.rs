@@ -19,7 +19,7 @@ use crate::helpers;
 use crate::lua::script_cache::{Digest, Script};
 use crate::pubsub::events::Events;
 use crate::pubsub::message::{Audience, Message};
-use crate::resp::reply::Reply;
+use crate::resp::reply::{Reply, SentReply};
 use crate::users::User;
 
 /// How much the commands of one job may read, copy and write in all.
@@ -27,11 +27,11 @@ const WORK_BYTES_MAX: usize = 256 << 20;
 /// The gateway must decode this much without a pause, and hold it.
 const OUTCOME_BYTES_MAX: usize = 16 << 20;
 
-const TOO_MUCH_MEMORY: Reply = Reply::fixed_error(
-    "ERR the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less",
+const TOO_MUCH_MEMORY: Reply = Reply::limit(
+    "the script needs more than 64 MiB, or returns more than 16; nothing was changed, make it do less",
 );
-const BEYOND_SHARE: Reply = Reply::fixed_error(
-    "ERR a slow script may take or return only a sixteenth of --memory-mib; nothing was changed, make it do less",
+const BEYOND_SHARE: Reply = Reply::limit(
+    "a slow script may take or return only a sixteenth of --memory-mib; nothing was changed, make it do less",
 );
 
 #[derive(Serialize, Deserialize)]
@@ -81,22 +81,6 @@ pub enum Outcome {
 
 #[derive(Serialize, Deserialize)]
 pub struct SentValue(Word, u8, Option<u64>);
-
-#[derive(Serialize, Deserialize)]
-pub enum SentReply {
-    Status(String),
-    Error(String),
-    Integer(i64),
-    Bulk(Word),
-    Nil,
-    NilArray,
-    Array(Vec<SentReply>),
-    Pairs(Vec<SentReply>),
-    Set(Vec<SentReply>),
-    Couples(Vec<SentReply>),
-    Sections(Vec<SentReply>),
-    Marked(u8, Word),
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Word(#[serde(with = "crate::resp::words::whole")] Bytes);
@@ -312,46 +296,5 @@ impl From<Value> for SentValue {
 impl From<SentValue> for Value {
     fn from(SentValue(Word(bytes), kind, expires_at_ms): SentValue) -> Value {
         Value { bytes, kind: ValueKind(kind), expires_at_ms }
-    }
-}
-
-impl From<Reply> for SentReply {
-    fn from(reply: Reply) -> SentReply {
-        match reply {
-            Reply::Status(text) => SentReply::Status(text.into()),
-            Reply::Line(text) => SentReply::Status(text),
-            Reply::Error(text) => SentReply::Error(text.into()),
-            Reply::Integer(number) => SentReply::Integer(number),
-            Reply::Bulk(bytes) => SentReply::Bulk(Word(bytes)),
-            Reply::Array(items) => SentReply::Array(convert(items)),
-            Reply::Pairs(items) => SentReply::Pairs(convert(items)),
-            Reply::Set(items) => SentReply::Set(convert(items)),
-            Reply::Couples(items) => SentReply::Couples(convert(items)),
-            Reply::Sections(items) => SentReply::Sections(convert(items)),
-            Reply::Listing(listing) => listing.whole().into(),
-            Reply::NilArray => SentReply::NilArray,
-            Reply::Marked(marker, text) => SentReply::Marked(marker, Word(text)),
-            // No command on keys answers with any other kind.
-            _ => SentReply::Nil,
-        }
-    }
-}
-
-impl From<SentReply> for Reply {
-    fn from(reply: SentReply) -> Reply {
-        match reply {
-            SentReply::Status(text) => Reply::Line(text),
-            SentReply::Error(text) => Reply::error(text),
-            SentReply::Integer(number) => Reply::Integer(number),
-            SentReply::Bulk(Word(bytes)) => Reply::Bulk(bytes),
-            SentReply::Nil => Reply::Nil,
-            SentReply::NilArray => Reply::NilArray,
-            SentReply::Couples(items) => Reply::Couples(convert(items)),
-            SentReply::Sections(items) => Reply::Sections(convert(items)),
-            SentReply::Set(items) => Reply::Set(convert(items)),
-            SentReply::Marked(marker, Word(text)) => Reply::Marked(marker, text),
-            SentReply::Array(items) => Reply::Array(convert(items)),
-            SentReply::Pairs(items) => Reply::Pairs(convert(items)),
-        }
     }
 }

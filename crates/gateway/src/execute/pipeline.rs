@@ -59,9 +59,9 @@ const THREAD_WINDOW: usize = 2048;
 const TURN_BYTES: usize = 1 << 20;
 
 pub const OVERLOADED: Reply =
-    Reply::fixed_error("UNAVAILABLE this gateway is overloaded; nothing was changed, try again later");
-pub const TOO_FAR_AHEAD: Reply = Reply::fixed_error(
-    "UNAVAILABLE the pipeline is longer than this gateway can hold; nothing was changed, send this command again",
+    Reply::unavailable("this gateway is overloaded; nothing was changed, try again later");
+pub const TOO_FAR_AHEAD: Reply = Reply::unavailable(
+    "the pipeline is longer than this gateway can hold; nothing was changed, send this command again",
 );
 
 /// A reply, and what the metrics want to know of its command.

@@ -34,15 +34,13 @@ const ATTEMPTS_MAX: usize = 16;
 /// How often commands may turn out to lack keys. A script whose keys lead to each other does so once for each.
 const MISSES_MAX: usize = 256;
 
-const ENDLESS_SEARCH: Reply = Reply::fixed_error(
-    "ERR the script has asked for new keys in each of 256 runs; nothing was changed, give it its keys in KEYS",
+const ENDLESS_SEARCH: Reply = Reply::limit(
+    "the script has asked for new keys in each of 256 runs; nothing was changed, give it its keys in KEYS",
 );
-const NO_TURN: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway has too many slow scripts at once; nothing was changed, try again",
-);
-const OVERTAKEN: Reply = Reply::fixed_error(
-    "UNAVAILABLE other commands would not wait for a slow script; nothing was changed, try again",
-);
+const NO_TURN: Reply =
+    Reply::unavailable("this gateway has too many slow scripts at once; nothing was changed, try again");
+const OVERTAKEN: Reply =
+    Reply::unavailable("other commands would not wait for a slow script; nothing was changed, try again");
 
 enum FirstTry {
     Done(Vec<Reply>),

@@ -176,7 +176,7 @@ impl Transaction {
         let checked = if let Action::Keyspace(_) = request.command.action {
             Err(Reply::fixed_error("ERR Command not allowed inside a transaction"))
         } else if queue.requests.len() == COMMANDS_MAX || !fits(queue.held_bytes, queue.words) {
-            Err(Reply::fixed_error("ERR a transaction holds at most 16384 commands and 16 MiB"))
+            Err(Reply::limit("a transaction holds at most 16384 commands and 16 MiB"))
         } else {
             check_subcommand(request.command.name, &request.words).and_then(|()| check_supported(&request))
         };
@@ -198,7 +198,7 @@ impl Transaction {
         let keys = distinct(keys.iter().filter(|&key| !watches.witnesses.contains_key(key)));
         if watches.witnesses.len() + keys.len() > WATCHES_MAX {
             // Refusing at EXEC, and not here, leaves nothing behind on a pooled connection.
-            watches.verdict = Some(Reply::fixed_error("ERR at most 256 keys can be watched"));
+            watches.verdict = Some(Reply::limit("at most 256 keys can be watched"));
         } else {
             let read_tag = async |group: Group| {
                 let keys = Vec::from_iter(group.into_iter().map(|position| keys[position].clone()));

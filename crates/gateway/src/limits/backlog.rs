@@ -13,7 +13,7 @@ use bytes::Bytes;
 use client::Database;
 
 use crate::lua::script_cache::keep_source;
-use crate::resp::reply::Reply;
+use crate::resp::reply::{Reply, SentReply};
 use crate::resp::request::is_of_skipped_watch;
 use crate::resp::words::{lowercase, parse_integer};
 
@@ -97,7 +97,7 @@ impl Refused {
 
 pub struct Backlog {
     memory: Arc<BacklogMemory>,
-    /// Each command is its number of words, and then each word behind its length. An error has no words, and its text.
+    /// Each command is its number of words, and then each word behind its length. An error has no words, and then its packed form.
     chunks: VecDeque<Vec<u8>>,
     /// Where the first command begins in the first chunk.
     start: usize,
@@ -176,11 +176,11 @@ impl Backlog {
         let text;
         let (count, words) = match &sent {
             Ok(words) => (words.len(), &words[..]),
-            Err(Reply::Error(error)) => {
-                text = [Bytes::from(error.to_string())];
+            Err(error) => {
+                text =
+                    [postcard::to_stdvec(&SentReply::from(error.clone())).expect("it fits in memory").into()];
                 (0, &text[..])
             }
-            Err(_) => unreachable!("only errors stand in for commands"),
         };
         let bytes = LENGTH_BYTES + words.iter().map(|word| LENGTH_BYTES + word.len()).sum::<usize>();
         if self.is_refusing() || self.held_bytes() + bytes > self.limit_bytes() {
@@ -207,7 +207,9 @@ impl Backlog {
         let overdue = self.overdue_count > 0;
         self.overdue_count -= usize::from(overdue);
         let sent = match self.read_length() {
-            0 => Err(Reply::error(String::from_utf8_lossy(&self.read_word()).into())),
+            0 => {
+                Err(postcard::from_bytes::<SentReply>(&self.read_word()).expect("it was packed here").into())
+            }
             count => {
                 let words = (0..count.min(words_max)).map(|_| self.read_word()).collect();
                 for _ in words_max..count {
@@ -309,7 +311,7 @@ mod tests {
             let (mut backlog, mut expected) = (Backlog::new(memory.clone()), VecDeque::new());
             for (lengths, pops) in steps {
                 let words = Vec::from_iter(lengths.iter().map(|&length| (0..length).map(|at| at as u8).collect()));
-                let sent = if words.is_empty() { Err(Reply::SYNTAX) } else { Ok(words) };
+                let sent = if words.is_empty() { Err(if pops { Reply::SYNTAX } else { Reply::NO_MEMORY }) } else { Ok(words) };
                 expected.push_back((sent.clone(), false));
                 backlog.push(sent, false);
                 if pops {

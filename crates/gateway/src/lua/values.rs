@@ -60,9 +60,10 @@ pub fn from_reply(lua: &Lua, reply: &Reply, protocol: Protocol) -> mlua::Result<
     };
     match reply {
         Reply::Status(text) => wrapped(lua, "ok", *text),
+        Reply::Line(text) => wrapped(lua, "ok", &**text),
         Reply::Error(text) if [NO_WORD, NO_COMMAND].contains(reply) => wrapped(lua, "err", &**text),
-        Reply::Error(text) => {
-            let table = lua.create_table_from([("err", &**text)])?;
+        Reply::Error(_) | Reply::Refused(..) => {
+            let table = lua.create_table_from([("err", reply.error_text().as_deref())])?;
             // A script that walks or encodes the error sees this field in Redis.
             table.raw_set("ignore_error_stats_update", true)?;
             Ok(Value::Table(table))
@@ -93,10 +94,16 @@ pub fn from_reply(lua: &Lua, reply: &Reply, protocol: Protocol) -> mlua::Result<
         Reply::Couples(items) | Reply::Sections(items) => lua
             .create_sequence_from(mlua::Result::<Vec<_>>::from_iter(items.chunks(2).map(list))?)
             .map(Value::Table),
-        Reply::Array(items) | Reply::Pairs(items) | Reply::Set(items) => list(items),
-        // No command that a script may call answers with any other kind.
-        _ if is_resp3 => Ok(Value::Nil),
-        _ => Ok(Value::Boolean(false)),
+        Reply::Array(items)
+        | Reply::Pairs(items)
+        | Reply::Set(items)
+        | Reply::Push(items)
+        | Reply::Several(items) => list(items),
+        Reply::Text(text) => text.as_str().into_lua(lua),
+        Reply::Listing(listing) => convert(&listing.whole()),
+        Reply::Nil | Reply::NilArray if is_resp3 => Ok(Value::Nil),
+        Reply::Nil | Reply::NilArray => Ok(Value::Boolean(false)),
+        Reply::Deferred => unreachable!("it ends the script that has called"),
     }
 }
 

@@ -6,7 +6,7 @@
 use crate::resp::reply::Reply;
 
 pub const PATTERN_BYTES_MAX: usize = 256;
-pub const TOO_LONG: Reply = Reply::fixed_error("ERR a pattern may have at most 256 bytes");
+pub const TOO_LONG: Reply = Reply::limit("a pattern may have at most 256 bytes");
 /// About the memory of a [`Glob`], and the most steps that making one takes.
 pub const COST_BYTES: usize = 16 << 10;
 

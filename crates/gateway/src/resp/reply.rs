@@ -1,13 +1,17 @@
 //! Replies, and their bytes in RESP2 and RESP3.
 
 mod listing;
+mod refusal;
+mod sent;
 
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use client::{Error, ValueKind};
+use client::ValueKind;
 
 pub use self::listing::{Form, Listing, in_twos};
+pub use self::refusal::Cause;
+pub use self::sent::SentReply;
 use crate::resp::words::parse_integer;
 
 /// The most that MGET, KEYS or EXEC may answer.
@@ -27,8 +31,10 @@ pub enum Reply {
     Status(&'static str),
     /// A status that a script has made up. It holds no line break.
     Line(String),
-    /// Begins with a word in capitals that says what became of the command.
+    /// One that Redis would give too, or that a script has made up. It begins with a word in capitals.
     Error(Cow<'static, str>),
+    /// An error of the gateway's own, without its first word. No script can make one.
+    Refused(Cause, Cow<'static, str>),
     Integer(i64),
     Bulk(Bytes),
     /// For a person to read.
@@ -67,17 +73,6 @@ impl Reply {
     pub const BAD_CURSOR: Reply = Reply::fixed_error("ERR invalid cursor");
     pub const WRONG_TYPE: Reply =
         Reply::fixed_error("WRONGTYPE Operation against a key holding the wrong kind of value");
-    pub const TOO_LARGE: Reply = Reply::fixed_error("ERR reply exceeds 64 MiB; ask for less at a time");
-    pub const NO_MEMORY: Reply = Reply::fixed_error(
-        "UNAVAILABLE this connection holds more memory than the gateway can spare; nothing was changed, try again",
-    );
-    /// Short, for a stop may have to deliver millions of these.
-    pub const NOT_CONNECTED: Reply = Reply::fixed_error(
-        "UNAVAILABLE this gateway has not reached the pool yet; nothing was changed, try again",
-    );
-    pub const STOPPING: Reply = Reply::fixed_error("UNAVAILABLE gateway stopping; try another");
-    pub const DROPPED: Reply =
-        Reply::fixed_error("UNKNOWN the command has run, but the gateway had no memory to keep its reply");
 
     pub const fn fixed_error(text: &'static str) -> Reply {
         Reply::Error(Cow::Borrowed(text))
@@ -104,59 +99,13 @@ impl Reply {
         Reply::Bulk(text.into())
     }
 
-    pub fn is_unavailable(&self) -> bool {
-        matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE"))
-    }
-
-    pub fn is_unavailable_or_unknown(&self) -> bool {
-        matches!(self, Reply::Error(text) if text.starts_with("UNAVAILABLE") || text.starts_with("UNKNOWN"))
-    }
-
-    /// The call may have been applied, and must not be run again.
-    pub fn is_unknown(&self) -> bool {
-        matches!(self, Reply::Error(text) if text.starts_with("UNKNOWN"))
-    }
-
-    /// The error of a write in several parts. Its own first word would claim that none was applied.
-    pub fn partly_applied(self) -> Reply {
-        let Reply::Error(cause) = self else { return self };
-        Reply::error(format!("UNKNOWN some keys may have been changed, but one part failed: {cause}"))
-    }
-
-    /// The same refusal, under the first word that Redis Cluster has for it.
-    pub fn as_cluster_down(&self) -> Reply {
-        let Reply::Error(text) = self else { return self.clone() };
-        Reply::error(text.replacen("UNAVAILABLE", "CLUSTERDOWN", 1))
-    }
-
-    /// What an EXEC answers that is itself refused with this error.
-    pub fn of_exec(self) -> Reply {
-        let Reply::Error(cause) = self else { return self };
-        let cause = cause.strip_prefix("ERR ").unwrap_or(&cause);
-        Reply::error(format!("EXECABORT Transaction discarded because of: {cause}"))
-    }
-
-    pub fn is_of_exec(&self) -> bool {
-        matches!(self, Reply::Error(text) if text.starts_with("EXECABORT"))
-    }
-
-    /// The same refusal, behind the word with which Redis says that it is starting.
-    pub fn as_loading(&self) -> Reply {
-        let Reply::Error(text) = self else { return self.clone() };
-        Reply::error(format!("LOADING {text}"))
-    }
-
     /// The same reply of one command, with no [`Listing`] in it.
     pub fn whole(self) -> Reply {
         match self {
             Reply::Listing(listing) => listing.whole(),
             Reply::Sections(items) => {
                 let items = Vec::from_iter(items.into_iter().map(Reply::whole));
-                items
-                    .iter()
-                    .find(|item| matches!(item, Reply::Error(_)))
-                    .cloned()
-                    .unwrap_or(Reply::Sections(items))
+                items.iter().find(|item| item.is_error()).cloned().unwrap_or(Reply::Sections(items))
             }
             other => other,
         }
@@ -173,6 +122,7 @@ impl Reply {
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) => text.len(),
+                Reply::Refused(cause, text) => cause.word().len() + 1 + text.len(),
                 Reply::Text(text) | Reply::Line(text) => text.len(),
                 Reply::Bulk(bytes) | Reply::Marked(_, bytes) => bytes.len(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Deferred => 0,
@@ -196,6 +146,11 @@ impl Reply {
             Reply::Deferred => unreachable!("whoever runs a script sends it on to the slow lane"),
             Reply::Listing(listing) => listing.whole().encode(protocol, out),
             Reply::Error(text) => put_line(out, b"-", text.as_bytes()),
+            Reply::Refused(cause, text) => {
+                out.push(b'-');
+                out.extend_from_slice(cause.word().as_bytes());
+                put_line(out, b" ", text.as_bytes());
+            }
             Reply::Integer(number) => put_number(out, b":", *number),
             Reply::Bulk(bytes) => put_bulk(out, bytes),
             Reply::Text(text) if resp3 => {
@@ -242,20 +197,6 @@ impl Reply {
                 }
             }
         }
-    }
-}
-
-impl From<Error> for Reply {
-    fn from(error: Error) -> Reply {
-        let word = match error {
-            Error::Unavailable | Error::Busy | Error::Reclaiming | Error::ClocksDisagree => "UNAVAILABLE",
-            Error::Full => "OOM",
-            Error::Unknown => "UNKNOWN",
-            Error::Corrupt => "CORRUPT",
-
-            Error::Invalid(_) => "ERR",
-        };
-        Reply::error(format!("{word} {error}"))
     }
 }
 

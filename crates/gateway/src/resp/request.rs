@@ -25,11 +25,10 @@ const BULK_BYTES_MAX: i64 = 512 << 20;
 const STRANGER_ARGUMENTS_MAX: i64 = 10;
 const STRANGER_BULK_BYTES_MAX: i64 = 16 << 10;
 
-const TOO_LARGE: Reply = Reply::fixed_error("ERR too large: a value may have 1 MiB, and a command 16 MiB");
-const WATCH_TOO_LARGE: Reply =
-    Reply::fixed_error("ERR too large: at most 256 keys can be watched, of 1 KiB each");
+const TOO_LARGE: Reply = Reply::limit("too large: a value may have 1 MiB, and a command 16 MiB");
+const WATCH_TOO_LARGE: Reply = Reply::limit("too large: at most 256 keys can be watched, of 1 KiB each");
 const WATCH_ABANDONED: Reply =
-    Reply::fixed_error("UNAVAILABLE the gateway cannot spare the memory for this WATCH; try again");
+    Reply::unavailable("the gateway cannot spare the memory for this WATCH; try again");
 
 /// Whether so many words with this footprint are within the limits of a request or a transaction.
 pub fn fits(footprint_bytes: usize, words: usize) -> bool {

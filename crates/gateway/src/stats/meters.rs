@@ -12,9 +12,8 @@ use prometheus_client::registry::Registry;
 use crate::resp::reply::Reply;
 
 const HOT_BUCKETS_MAX: usize = 8;
-/// A script can begin its error with any word, and each would be a series for good.
-const ERROR_WORDS: &str =
-    "UNAVAILABLE UNKNOWN OOM CORRUPT ERR EXECABORT MOVED NOAUTH NOSCRIPT WRONGPASS WRONGTYPE";
+/// Of errors that are not the gateway's own. A script can begin its error with any word, and each would be a series for good.
+const ERROR_WORDS: &str = "ERR EXECABORT MOVED NOAUTH NOSCRIPT WRONGPASS WRONGTYPE";
 
 type Labels<const N: usize> = [(&'static str, String); N];
 type Field = fn(&Stats) -> u64;
@@ -135,11 +134,15 @@ impl ThreadMeters {
             None => &self.other,
         };
         latency.observe(took.as_secs_f64());
-        if let Reply::Error(text) = reply {
-            let first_word = text.split(' ').next();
-            let word = ERROR_WORDS.split(' ').find(|&word| Some(word) == first_word).unwrap_or("other");
-            self.errors.get_or_create(&[("word", word.into())]).inc();
-        }
+        let word = match reply {
+            Reply::Refused(cause, _) => cause.word(),
+            Reply::Error(text) => {
+                let first_word = text.split(' ').next();
+                ERROR_WORDS.split(' ').find(|&word| Some(word) == first_word).unwrap_or("other")
+            }
+            _ => return,
+        };
+        self.errors.get_or_create(&[("word", word.into())]).inc();
     }
 }
 

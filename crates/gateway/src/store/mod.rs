@@ -61,20 +61,19 @@ const OVERDUE_READ_DIVISOR: u32 = 20;
 /// A read waits for blocked clients for at most the timeout divided by this.
 const YIELD_DIVISOR: u32 = 20;
 
-const OVERDUE: Reply = Reply::fixed_error(
-    "UNAVAILABLE the command was held up for too long before its turn; nothing was changed, try again",
+const OVERDUE: Reply = Reply::unavailable(
+    "the command was held up for too long before its turn; nothing was changed, try again",
 );
-const GIVEN_UP: Reply = Reply::fixed_error(
-    "UNAVAILABLE the command was held up, and its client has closed its side of the connection; nothing was changed",
+const GIVEN_UP: Reply = Reply::unavailable(
+    "the command was held up, and its client has closed its side of the connection; nothing was changed",
 );
-const OVERLOADED: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway has too many large commands at once; nothing was changed, try again",
+const OVERLOADED: Reply =
+    Reply::unavailable("this gateway has too many large commands at once; nothing was changed, try again");
+const WALK_TOO_LONG: Reply = Reply::unavailable(
+    "walking the index takes too long for a pipeline that has written; send this command by itself",
 );
-const WALK_TOO_LONG: Reply = Reply::fixed_error(
-    "UNAVAILABLE walking the index takes too long for a pipeline that has written; send this command by itself",
-);
-const TOO_MUCH_AT_ONCE: Reply = Reply::fixed_error(
-    "ERR too many bytes of values in one atomic step; use fewer, or raise --memory-mib as far as 192 for each thread",
+const TOO_MUCH_AT_ONCE: Reply = Reply::limit(
+    "too many bytes of values in one atomic step; use fewer, or raise --memory-mib as far as 192 for each thread",
 );
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -24,9 +24,8 @@ pub use self::user::{DEFAULT, User};
 use crate::resp::reply::Reply;
 use crate::setting::{Hold, Setting};
 
-pub const UNREADABLE: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot read the pool's users; nothing was changed, try again",
-);
+pub const UNREADABLE: Reply =
+    Reply::unavailable("this gateway cannot read the pool's users; nothing was changed, try again");
 
 #[derive(Default)]
 pub struct Users {

@@ -61,15 +61,14 @@ const PATIENCE_BEATS_MIN: u32 = 9;
 /// The others take a gateway for dead only after a longer time without a beat.
 const BEAT_GAP_MAX: Duration = BEAT.saturating_mul(4);
 
-pub const NOT_JOINED: Reply = Reply::fixed_error(
-    "UNAVAILABLE this gateway cannot find the pool's other gateways; nothing was published or changed, try again",
+pub const NOT_JOINED: Reply = Reply::unavailable(
+    "this gateway cannot find the pool's other gateways; nothing was published or changed, try again",
 );
-const CUT_OFF: Reply = Reply::fixed_error(
-    "UNKNOWN the write was applied, but this gateway has been cut off, and subscribers may lack its messages",
+const CUT_OFF: Reply = Reply::unknown(
+    "the write was applied, but this gateway has been cut off, and subscribers may lack its messages",
 );
-const UNCONFIRMED: Reply = Reply::fixed_error(
-    "UNKNOWN the message was published, but a gateway with subscribers has not confirmed it",
-);
+const UNCONFIRMED: Reply =
+    Reply::unknown("the message was published, but a gateway with subscribers has not confirmed it");
 
 /// Aligned so that its count of references shares no cache line with what every write reads.
 #[repr(align(128))]

@@ -159,7 +159,7 @@ impl Recorder {
         add(&usage.calls, 1);
         add(&usage.microseconds, microseconds);
         match reply {
-            Reply::Error(_) => add(&usage.errors, 1),
+            Reply::Error(_) | Reply::Refused(..) => add(&usage.errors, 1),
             Reply::Nil => add(&usage.nils, 1),
             _ => {}
         }
