@@ -88,35 +88,35 @@ async fn lose_the_decision(scene: Scene, after: Duration, crashes: bool) -> Resu
             place == 0 && reply.starts_with('-') && replies.get(1).is_none_or(|it| it == "+OK");
         are_applied.extend((!is_refused && !has_failed_alone).then_some(is_applied));
     }
-    scene.pool.count("waits", u64::from(appended.iter().any(|reply| reply.starts_with('-'))));
+    let has_waited = appended.iter().any(|reply| reply.starts_with('-'));
+    if has_waited && replies.get(1).is_some_and(|reply| reply == "+OK") {
+        return Err(format!("keys wait, though the batch has ended: {story}"));
+    }
+    scene.pool.count("waits", has_waited.into());
     are_applied
         .is_sorted_by(|earlier, later| earlier >= later)
         .then_some(())
         .ok_or(format!("a hole: {story}"))
 }
 
-/// Returns in how many of its runs the other keys have had to wait for the decision.
-fn lose_the_decision_at_each_moment(crashes: bool) -> u64 {
+fn lose_the_decision_at_each_moment(crashes: bool) {
     let mut waits = 0;
     for after in (1..40).map(|round| ms(round) * 3 / 2) {
         let verdict = play_on_six_boxes(async move |scene| lose_the_decision(scene, after, crashes).await);
         assert_eq!(verdict.failure, None, "after {after:?}");
         waits += verdict.counts["waits"];
     }
-    waits
+    assert!(waits > 0, "the test has gone blunt");
 }
 
-/// Its other keys wait only if the boxes go while the commit is on its way.
 #[test]
 fn a_batch_whose_decision_is_out_of_reach_leaves_no_hole() {
-    let waits = lose_the_decision_at_each_moment(false);
-    assert!((1..=6).contains(&waits), "{waits} runs have waited");
+    lose_the_decision_at_each_moment(false);
 }
 
 #[test]
 fn a_batch_leaves_no_hole_though_its_gateway_is_gone_too() {
-    let waits = lose_the_decision_at_each_moment(true);
-    assert!((1..=16).contains(&waits), "{waits} runs have waited");
+    lose_the_decision_at_each_moment(true);
 }
 
 /// All boxes run. One gateway sends batch after batch, and the other, which only reads, cannot reach their decisions.
