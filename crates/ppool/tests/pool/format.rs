@@ -132,7 +132,7 @@ fn start_box(pool: &mut Pool, index: usize) {
     start_box_at(pool, index, BOXES[index]);
 }
 
-fn start_box_at(pool: &mut Pool, index: usize, address: &str) {
+pub fn start_box_at(pool: &mut Pool, index: usize, address: &str) {
     let name = format!("box{index}");
     // Any further box is a witness.
     let size = if index < BOXES.len() { "16M" } else { "1M" };
@@ -260,7 +260,7 @@ fn move_aside_and_start_at(pool: &mut Pool, addresses: &[&str]) -> Vec<String> {
     old
 }
 
-fn assert_serves(pool: &Pool, wire: &mut Wire) {
+pub fn assert_serves(pool: &Pool, wire: &mut Wire) {
     pool.assert_sound();
     expect_all(wire, &contents(pool));
 

@@ -19,6 +19,7 @@ mod commands_run_again;
 mod deployment;
 mod extremes;
 mod format;
+mod format_7;
 mod gateway;
 mod growth;
 mod health;
