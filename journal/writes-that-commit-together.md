@@ -45,3 +45,5 @@ What is left takes two boxes that fail during a batch, or after its gateway has 
 
 - Writes that were not applied end unknown, though their own boxes are sound. Some may be dropped while later ones stay. One by one, a crash always left a prefix.
 - A dropped leg cannot be called refused, for an export may have read its decision as committed.
+
+**That was undone.** One gateway's broken links were enough to make holes, so [nobody overrules a decision](bugs/a-cut-off-server-drops-a-batchs-writes.md) any more.
