@@ -142,8 +142,10 @@ pub enum Keys {
     FirstAndNumbered,
     /// The first says how many pairs of a key and a value follow.
     NumberedPairs,
-    /// As in SORT: the first, and the one after the option STORE.
-    FirstAndStore,
+    /// As in SORT: the first, and the one after the option STORE if it has that. Its patterns lead to others.
+    Sorted {
+        stores: bool,
+    },
     /// As in GEORADIUS: the same, or after STOREDIST. The options begin at this place.
     FirstAndRadiusStore {
         options: usize,
@@ -427,8 +429,9 @@ pub static COMMANDS: &[Command] = &[
     write("xclaim", -6, streams::claims::claim),
     write("xautoclaim", -6, streams::claims::claim_from),
     read("xinfo", -2, streams::info::info).with_keys(Keys::Second),
-    write("sort", -2, |draft, words| sort::sort(draft, words, true)).with_keys(Keys::FirstAndStore),
-    read("sort_ro", -2, |draft, words| sort::sort(draft, words, false)),
+    write("sort", -2, |draft, words| sort::sort(draft, words, true)).with_keys(Keys::Sorted { stores: true }),
+    read("sort_ro", -2, |draft, words| sort::sort(draft, words, false))
+        .with_keys(Keys::Sorted { stores: false }),
     script("eval", true, Naming::Source),
     script("evalsha", true, Naming::Digest),
     script("eval_ro", false, Naming::Source),
@@ -558,7 +561,7 @@ fn describe(command: &Command) -> Reply {
             let access = if writes { "write" } else { "readonly" };
             let last = if command.arity > 0 { command.arity - 1 } else { -1 };
             match keys {
-                Keys::First | Keys::Moved => (vec![access], [1; 3]),
+                Keys::First | Keys::Moved | Keys::Sorted { stores: false } => (vec![access], [1; 3]),
                 Keys::Second => (vec![access], [2, 2, 1]),
                 Keys::FromSecond => (vec![access], [2, -1, 1]),
                 Keys::FirstTwo | Keys::Copied => (vec![access], [1, 2, 1]),
@@ -567,7 +570,7 @@ fn describe(command: &Command) -> Reply {
                 Keys::Numbered | Keys::NumberedSecond | Keys::NumberedPairs | Keys::Streams => {
                     (vec![access, "movablekeys"], [0; 3])
                 }
-                Keys::FirstAndNumbered | Keys::FirstAndStore | Keys::FirstAndRadiusStore { .. } => {
+                Keys::FirstAndNumbered | Keys::Sorted { stores: true } | Keys::FirstAndRadiusStore { .. } => {
                     (vec![access, "movablekeys"], [1; 3])
                 }
                 Keys::Counted => (vec!["movablekeys"], [0; 3]),
@@ -643,7 +646,7 @@ impl Request {
         };
         let keys = if let Action::Keyed { keys, .. } = self.command.action { Some(keys) } else { None };
         let (run, step, before) = match keys {
-            Some(Keys::First) => (&words[1..2], 1, None),
+            Some(Keys::First | Keys::Sorted { stores: false }) => (&words[1..2], 1, None),
             Some(Keys::Second) => (&words[2..words.len().min(3)], 1, None),
             Some(Keys::FromSecond) => (&words[2..], 1, None),
             Some(Keys::FirstTwo | Keys::Copied) => (&words[1..3], 1, None),
@@ -651,7 +654,7 @@ impl Request {
             Some(Keys::Numbered) => (numbered(1), 1, None),
             Some(Keys::NumberedPairs) => (strings::numbered_pairs(words).unwrap_or_default().0, 2, None),
             Some(Keys::FirstAndNumbered) => (numbered(2), 1, Some(&words[1])),
-            Some(Keys::FirstAndStore) => {
+            Some(Keys::Sorted { stores: true }) => {
                 (sort::target(words).map_or(&[][..], std::slice::from_ref), 1, Some(&words[1]))
             }
             Some(Keys::AllButLast) => (&words[1..words.len() - 1], 1, None),
@@ -704,7 +707,7 @@ impl Request {
     pub fn is_timeless_read(&self) -> bool {
         let is_read = matches!(
             self.command.action,
-            Action::Keyed { keys: Keys::First | Keys::Every { .. }, writes: false, .. }
+            Action::Keyed { keys: Keys::First | Keys::Every { .. } | Keys::Sorted { .. }, writes: false, .. }
         );
         is_read
             && self.only_key().is_some()
@@ -731,10 +734,28 @@ impl Request {
         matches!(self.command.action, Action::Keyed { run: Run::Script(Naming::Function), .. })
     }
 
-    /// Whether it may answer [`Reply::Deferred`], for want of a key that it does not name.
+    /// Whether it may use keys that it does not name. It then answers [`Reply::Deferred`] for want of one, and no command
+    /// on another tag may overlap with it. Each way of naming keys must say so here.
     pub fn may_use_other_keys(&self) -> bool {
-        self.is_script()
-            || (matches!(self.command.name, "sort" | "sort_ro") && sort::has_patterns(&self.words))
+        let Action::Keyed { keys, .. } = self.command.action else { return false };
+        match keys {
+            Keys::Counted => true,
+            Keys::Sorted { .. } => sort::has_patterns(&self.words),
+            Keys::First
+            | Keys::Second
+            | Keys::FromSecond
+            | Keys::FirstTwo
+            | Keys::Copied
+            | Keys::Moved
+            | Keys::AllButLast
+            | Keys::Numbered
+            | Keys::NumberedSecond
+            | Keys::FirstAndNumbered
+            | Keys::NumberedPairs
+            | Keys::FirstAndRadiusStore { .. }
+            | Keys::Streams
+            | Keys::Every { .. } => false,
+        }
     }
 
     /// Whether a transaction or a script runs it on its draft. TIME must tell the instant at which keys were seen.

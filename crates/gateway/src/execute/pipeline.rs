@@ -13,6 +13,9 @@
 //! - Any other command, by itself.
 //!
 //! Otherwise writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
+//!
+//! Under [`Order::Key`] the folds of several tags share a turn, but only of commands that [keep to their tag](Waiting::sole_key).
+//! Some may then have run ahead of the first. Any other command begins once all before it have ended, and none behind it has begun.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -91,6 +94,11 @@ impl Waiting {
 
     fn only_key(&self) -> Option<&Bytes> {
         Some(&self.request.as_ref().ok()?.words[self.key_at? as usize])
+    }
+
+    /// Its only key, if it uses no other.
+    fn sole_key(&self) -> Option<&Bytes> {
+        self.only_key().filter(|_| self.request.as_ref().is_ok_and(|it| !it.may_use_other_keys()))
     }
 
     fn tag(&self) -> Option<&[u8]> {
@@ -401,7 +409,7 @@ impl Pipeline {
                 Err(reply) if self.begun_count > 0 => reply,
                 request => Reply::of(Box::pin(dispatch::run(session, &mut self.transaction, request)).await),
             }]
-        } else if session.shared().order == Order::Key {
+        } else if session.shared().order == Order::Key && self.waiting[0].sole_key().is_some() {
             Box::pin(self.fold_each_tag(&session.store)).await
         } else if let count @ 1.. = self.leading_writes(&session.store) {
             let requests = Vec::from_iter(self.take(count));
@@ -585,7 +593,7 @@ impl Pipeline {
     /// A turn under [`Order::Key`]: one fold for each tag, all at once. If one ends early, the replies behind its
     /// next command wait in their commands' places.
     async fn fold_each_tag(&mut self, store: &Store) -> Vec<Reply> {
-        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::only_key));
+        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::sole_key));
         let count = groups.iter().map(execute::Group::len).sum();
         let mut requests: Vec<_> = self.take(count).map(Some).collect();
         let bytes_max = store.turn_reply_bytes_max();

@@ -69,6 +69,24 @@ fn by_key_order_a_digest_does_not_overtake_its_source() {
 }
 
 #[test]
+fn by_key_order_a_script_on_keys_that_it_does_not_name_keeps_its_turn() {
+    let (_pool, mut wire) = start(&["--order", "key"]);
+    let code = "#!lua name=far\nredis.register_function('swap', function(keys, args) return redis.call('GETSET', args[1], 2) end)";
+    wire.send(&encode(&["FUNCTION", "LOAD", code])).unwrap();
+    assert_eq!(wire.reply(), "$3 far");
+    for script in ["EVAL return(redis.call('GETSET',ARGV[1],2))", "FCALL swap"] {
+        wire.expect(&format!(
+            "SET seat 1 => +OK
+             {script} 1 named seat => $1 1
+             GET seat => $1 2
+             {script} 1 named seat => $1 2
+             SET seat 3 => +OK"
+        ));
+        wire.expect("GET seat => $1 3");
+    }
+}
+
+#[test]
 fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
     let (_pool, mut wire) = start(&[]);
     let name = "n".repeat(2000);
