@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
+use crate::pubsub::hearer::Hearer;
 use crate::pubsub::mesh::Subscription;
 use crate::pubsub::message::{Kind, Message};
 use crate::resp::glob::Glob;
@@ -95,13 +96,8 @@ pub fn unsubscribe(session: &mut Session, words: &[Bytes], kind: Kind) -> Answer
     }
     session.has_unconfirmed_subscriptions |= session.subscription.is_some();
     // A client expects no message after this reply, so those that it has been counted for come first.
-    let mut is_sure = true;
-    let ask = || {
-        is_sure = session.shared().mesh.is_sure(session.store.worker.host.now());
-        is_sure
-    };
-    let taken = session.mailbox().map_or(Ok(Vec::new()), |mailbox| mailbox.take(usize::MAX, ask));
-    let Some(mut replies) = taken.ok().filter(|_| is_sure) else {
+    let taken = Hearer::of(session).map_or(Ok(Some(Vec::new())), |hearer| hearer.take(usize::MAX));
+    let Ok(Some(mut replies)) = taken else {
         session.quitting = true;
         return Ok(Reply::Several(Vec::new()));
     };

@@ -1,7 +1,8 @@
 //! What a command needs its user to be permitted, and the check of that.
 //!
-//! A client's command is [admitted](admit) before it joins the pipeline, so nothing that runs commands need know of users.
-//! Only a script, whose commands are not known by then, takes its [`Scope`] along.
+//! A client's command is [admitted](admit) before it joins the pipeline, and checked again if the rights change before its
+//! turn. So nothing that runs commands need know of users. Only a script, whose commands are not known by then,
+//! takes its [`Scope`] along.
 
 use std::sync::Arc;
 

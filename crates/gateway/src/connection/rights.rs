@@ -15,14 +15,15 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         }
     }
 
-    /// Returns whether the commands that have been received may be admitted now. If the gateway's copy of the users is too old
-    /// for that, the pipeline runs dry first. Then they wait for a new copy, and are refused if none comes in time.
+    /// Comes before commands are admitted, and before each turn. If the gateway's copy of the users is too old, they wait for
+    /// a new one, and are refused if none comes in time. Returns whether more may be admitted now: refusals go out first.
     pub(super) async fn review_rights(&mut self) -> io::Result<bool> {
         if !self.session.are_rights_fresh() {
-            if !self.pipeline.is_empty() {
-                return Ok(false);
-            } else if self.intake.has_unadmitted() {
+            if self.pipeline.needs_rights_next() || (self.pipeline.is_empty() && self.intake.has_unadmitted())
+            {
                 Box::pin(self.await_users()).await;
+            } else if !self.pipeline.is_empty() {
+                return Ok(false);
             }
         }
         self.follow_rights();
@@ -44,6 +45,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if outcome.is_none() || worker.has_resumed_after(self.reviewed_at) {
             self.intake.shelve();
             self.refuse_rest(UNREADABLE);
+            self.pipeline.refuse_in_place(&UNREADABLE);
         }
     }
 }

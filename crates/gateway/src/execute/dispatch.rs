@@ -5,6 +5,7 @@ use crate::execute;
 use crate::execute::transaction::Transaction;
 use crate::execute::{blocking, functions, script_command};
 use crate::lua::script_cache::CacheDraft;
+use crate::pubsub::hearer::Hearer;
 use crate::resp::reply::{Answer, Cause, Reply};
 use crate::resp::request::is_of_skipped_watch;
 use crate::store::session::Session;
@@ -69,10 +70,12 @@ pub async fn run(
             Box::pin(acl::change(session, &request.words)).await
         }
         Action::Local(run) => {
-            if name.ends_with("unsubscribe") && session.subscription.is_some() {
+            if name.ends_with("unsubscribe")
+                && let Some(hearer) = Hearer::of(session)
+            {
                 // It first hands out the messages that wait.
                 let worker = &session.store.worker;
-                worker.host.timeout(worker.timeout, worker.shared.mesh.until_sure(&*worker.host)).await;
+                worker.host.timeout(worker.timeout, Box::pin(hearer.until_sure())).await;
             }
             local::prepare(session, name, &request.words).await?;
             run(session, &request.words)

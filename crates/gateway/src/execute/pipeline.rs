@@ -185,6 +185,12 @@ impl Pipeline {
         self.arrivals.front().is_some_and(|first| first.writes.is_some())
     }
 
+    /// Whether the first command is still to be run, and might do what its user may not. MULTI stands among refusals too.
+    pub fn needs_rights_next(&self) -> bool {
+        let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
+        first.is_some_and(|request| !matches!(request.command.action, Action::Multi))
+    }
+
     /// Whether the first command may wait for other clients.
     pub fn may_next_block(&self) -> bool {
         let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
@@ -347,6 +353,12 @@ impl Pipeline {
         self.overdue_count = self.overdue_count.min(kept_count);
         self.shrink();
         refused
+    }
+
+    /// Refuses the commands that [`Pipeline::refuse_after`] has had to keep, since others behind them have run.
+    pub fn refuse_in_place(&mut self, error: &Reply) {
+        let unrun = self.waiting.iter_mut().take(self.begun_count).filter(|waiting| waiting.request.is_ok());
+        unrun.for_each(|waiting| *waiting = Waiting::new(Err(error.clone())));
     }
 
     /// Puts an error in the place of each large reply to a command with this `access` that has run ahead.

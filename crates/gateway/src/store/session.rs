@@ -144,14 +144,14 @@ impl Session {
     }
 
     /// Takes its user's rights from the gateway's copy. As in Redis, it is killed if that user is gone, or may no longer
-    /// hear one of its channels. Returns whether they may have changed.
+    /// hear one of its channels. A new login counts as a change. Returns whether they may have changed.
     pub fn follow_rights(&mut self) -> bool {
         let users = &self.store.worker.shared.users;
         let Some(login) = self.login.as_mut().filter(|login| users.has_news_for(login)) else { return false };
         let is_there = users.update(login);
         let may_hear = |kind| {
             let mut names = self.subscription.iter().flat_map(|it| it.names(kind));
-            names.all(|name| login.user.all_selectors().any(|it| it.has_channel(name, kind == Kind::Pattern)))
+            names.all(|name| login.user.may_hear(name, kind == Kind::Pattern))
         };
         if !is_there || !Kind::ALL.into_iter().all(may_hear) {
             self.subscription = None;

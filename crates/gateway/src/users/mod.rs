@@ -11,8 +11,6 @@ mod roll;
 mod selector;
 mod user;
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 
 pub use self::denials::{Context, Denials};
@@ -38,8 +36,8 @@ pub struct Users {
 /// A connection's user, unless that is `default`.
 pub struct Login {
     pub user: Arc<User>,
-    /// Of the roll in which it was found. Whoever hands out the connection's messages shares it.
-    pub edition: Rc<Cell<u64>>,
+    /// Of the roll by which all that its connection holds was last judged. A new login has judged nothing.
+    edition: Option<u64>,
     _hold: Hold,
 }
 
@@ -55,24 +53,24 @@ impl Users {
 
     /// `None` if the password is wrong, and no login if the name is [`DEFAULT`].
     pub fn log_in(&self, name: &[u8], password: &[u8]) -> Option<Option<Login>> {
-        let edition = self.roll.edition();
         let user = self.find(name).filter(|user| user.accepts(password))?;
-        Some((name != DEFAULT).then(|| Login {
-            user,
-            edition: Rc::new(edition.into()),
-            _hold: self.roll.hold(),
-        }))
+        Some((name != DEFAULT).then(|| Login { user, edition: None, _hold: self.roll.hold() }))
     }
 
     #[inline]
     pub fn has_news_for(&self, login: &Login) -> bool {
-        login.edition.get() != self.roll.edition()
+        login.edition != Some(self.roll.edition())
     }
 
-    /// Gives a login its user's present rights. Returns false if that user has been deleted, even if another has its name now.
+    /// `user` with its present rights. `None` if it has been deleted, even if another has its name now.
+    pub fn present(&self, user: &User) -> Option<Arc<User>> {
+        self.roll.current().find(&user.name).filter(|it| it.birth == user.birth)
+    }
+
+    /// Gives a login its user's present rights. Returns false if that user has been deleted.
     pub fn update(&self, login: &mut Login) -> bool {
-        login.edition.set(self.roll.edition());
-        let present = self.roll.current().find(&login.user.name).filter(|it| it.birth == login.user.birth);
+        login.edition = Some(self.roll.edition());
+        let present = self.present(&login.user);
         let is_there = present.is_some();
         login.user = present.unwrap_or_else(|| User::new(login.user.name.clone(), 0).into());
         is_there

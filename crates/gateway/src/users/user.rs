@@ -66,6 +66,10 @@ impl User {
         }
     }
 
+    pub fn may_hear(&self, name: &[u8], is_pattern: bool) -> bool {
+        self.all_selectors().any(|selector| selector.has_channel(name, is_pattern))
+    }
+
     /// Applies the rules of ACL SETUSER. A selector in parentheses may span several.
     pub fn changed(mut self, rules: &[impl AsRef<[u8]>]) -> Result<User, Reply> {
         let mut rules = rules.iter().map(AsRef::as_ref);

@@ -20,6 +20,7 @@ mod order;
 mod overload;
 mod patience;
 mod replies;
+mod rights;
 mod script_batches;
 mod slow_scripts;
 mod snapshots;

@@ -34,6 +34,11 @@ impl Letter {
         Letter { message, pattern, bytes, held_bytes }
     }
 
+    /// What its readers have subscribed to, and whether that is a pattern.
+    fn topic(&self) -> (&[u8], bool) {
+        (self.pattern.as_ref().unwrap_or(&self.message.channel), self.pattern.is_some())
+    }
+
     fn to_reply(&self) -> Reply {
         let Message { is_sharded, channel, payload, .. } = self.message.clone();
         let kind = match self.pattern {
@@ -59,6 +64,8 @@ pub enum Gap {
     TooSlow,
     #[error("the subscriber may have missed messages of another gateway")]
     LinkLost,
+    #[error("the subscriber's user may not hear one of its channels")]
+    Forbidden,
 }
 
 #[derive(Default)]
@@ -109,7 +116,7 @@ impl Mailbox {
     pub(super) fn close(&self, gap: Gap) {
         let contents = &mut *self.contents();
         (contents.letters, contents.lag_bytes) = (VecDeque::new(), 0);
-        if contents.is_confirmed || gap == Gap::TooSlow {
+        if contents.is_confirmed || gap != Gap::LinkLost {
             contents.gap = Some(gap);
             self.changed.notify_one();
         }
@@ -120,8 +127,13 @@ impl Mailbox {
     }
 
     /// The oldest messages, until they have `room_bytes`. There are none unless the gateway `is_sure`, which is asked
-    /// after they have come.
-    pub fn take(&self, room_bytes: usize, is_sure: impl FnOnce() -> bool) -> Result<Vec<Reply>, Gap> {
+    /// after they have come. It fails unless the subscriber then `may_hear` the channel of each, or else its pattern.
+    pub fn take(
+        &self,
+        room_bytes: usize,
+        is_sure: impl FnOnce() -> bool,
+        may_hear: impl Fn(&[u8], bool) -> bool,
+    ) -> Result<Vec<Reply>, Gap> {
         let mut contents = self.contents();
         contents.gap.map_or(Ok(()), Err)?;
         if contents.letters.is_empty() || !is_sure() {
@@ -138,6 +150,11 @@ impl Mailbox {
             contents.letters.shrink_to(16);
         }
         drop(contents);
+        let mut runs = letters.chunk_by(|one, next| one.topic() == next.topic()).map(|run| run[0].topic());
+        if !runs.all(|(name, is_pattern)| may_hear(name, is_pattern)) {
+            self.close(Gap::Forbidden);
+            return Err(Gap::Forbidden);
+        }
         Ok(letters.iter().map(|letter| letter.to_reply()).collect())
     }
 
@@ -146,5 +163,25 @@ impl Mailbox {
         while self.check().is_ok() && !(has_room && self.lag_bytes() > 0) {
             self.changed.notified().await;
         }
+    }
+}
+
+#[test]
+fn a_message_that_its_subscriber_may_not_hear_ends_the_mailbox() {
+    let may_hear = |name: &[u8], is_pattern| name == b"news" && !is_pattern;
+    for (channel, pattern) in [("orders", None), ("news", Some("news"))] {
+        let mailbox = Mailbox::default();
+        let put = |channel: &'static str, pattern: Option<&'static str>| {
+            let message = Message { channel: channel.into(), ..Message::default() };
+            mailbox.put(&Letter::new(message, pattern.map(Bytes::from), 1, Arc::default()).into());
+        };
+        let take = || mailbox.take(usize::MAX, || true, may_hear).map(|messages| messages.len());
+        put("news", None);
+        assert_eq!(take(), Ok(1));
+        put("news", None);
+        put(channel, pattern);
+        assert_eq!(take(), Err(Gap::Forbidden));
+        put("news", None);
+        assert_eq!(take(), Err(Gap::Forbidden));
     }
 }

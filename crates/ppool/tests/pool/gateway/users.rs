@@ -235,6 +235,34 @@ fn a_change_holds_on_every_gateway_once_it_is_answered() {
 }
 
 #[test]
+fn a_subscriber_hears_only_what_its_present_login_may_hear() {
+    let (_pool, [address]) = patient_pool(&[]);
+    let mut admin = Wire::connect(&address);
+    admin.expect(
+        "ACL SETUSER carts on >secret &* +@all => +OK \n ACL SETUSER guest on >secret &news +@all => +OK",
+    );
+    for (subscribe, publish) in
+        [("SUBSCRIBE", "PUBLISH"), ("PSUBSCRIBE", "PUBLISH"), ("SSUBSCRIBE", "SPUBLISH")]
+    {
+        for login in [
+            "AUTH guest secret => +OK",
+            "HELLO 3 AUTH guest secret => %7 ...",
+            "MULTI => +OK \n AUTH guest secret => +QUEUED \n EXEC => *1 +OK",
+        ] {
+            let [mut loser, mut listener] = ["orders", "news"].map(|channel| {
+                let mut wire = logged_in(&address, "carts");
+                wire.expect(&format!("HELLO 3 => %7 ... \n {subscribe} {channel} => >3 ..."));
+                wire.expect(login);
+                wire
+            });
+            admin.pipeline(&["orders", "news"].map(|channel| format!("{publish} {channel} hello")));
+            assert!(listener.reply().ends_with("news $5 hello"));
+            assert!(loser.is_closed(), "after {subscribe} and {login}");
+        }
+    }
+}
+
+#[test]
 fn a_gateway_that_cannot_read_the_users_serves_none_of_them() {
     let mut pool = Pool::start(&["--gateways", "0"]);
     fs::write(pool.path("password"), "sesame").unwrap();
