@@ -4,6 +4,9 @@
 //! It notes a key's [`Stamp`] **before** a client reads that key, and reads the key again and again until the stamp is another.
 //! Then it tells all who have read it, and forgets it. It does so too whenever it cannot tell, for a needless word costs a client
 //! only one read.
+//!
+//! A client caches a value when its reply comes, so a word before that reply is lost on it. Hence a read is
+//! [confirmed](Tracker::confirm) once its reply is in the output.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -67,6 +70,10 @@ struct Entry {
     readers: BTreeMap<usize, Weak<Stale>>,
 }
 
+fn address_of(reader: &Arc<Stale>) -> usize {
+    Arc::as_ptr(reader).addr()
+}
+
 #[derive(Default)]
 struct Table {
     entries: IndexMap<Bytes, Entry>,
@@ -81,14 +88,15 @@ impl Table {
         readers.values().filter_map(Weak::upgrade).for_each(|reader| reader.add(key));
     }
 
-    /// Returns false if the key is not tracked, and has no stamp to begin with.
-    fn join(&mut self, key: &Bytes, stamp: Option<Stamp>, reader: &Arc<Stale>) -> bool {
+    /// Returns the stamp under which the key is tracked. `None` if it is not, and has no stamp to begin with.
+    fn join(&mut self, key: &Bytes, stamp: Option<Stamp>, reader: &Arc<Stale>) -> Option<Stamp> {
         if let Some(stamp) = stamp.filter(|_| !self.entries.contains_key(key)) {
             // A copy, so that it pins no request.
             self.entries.insert(Bytes::copy_from_slice(key), Entry { stamp, readers: BTreeMap::new() });
         }
-        let Some(entry) = self.entries.get_mut(key) else { return false };
-        let is_new = entry.readers.insert(Arc::as_ptr(reader).addr(), Arc::downgrade(reader)).is_none();
+        let entry = self.entries.get_mut(key)?;
+        let stamp = entry.stamp;
+        let is_new = entry.readers.insert(address_of(reader), Arc::downgrade(reader)).is_none();
         self.pairs += usize::from(is_new);
         while self.entries.len() > KEYS_MAX || self.pairs > PAIRS_MAX {
             self.evictions += 1;
@@ -96,7 +104,7 @@ impl Table {
                 self.entries.get_index(self.evictions % self.entries.len()).expect("it is within");
             self.forget(&victim.clone());
         }
-        true
+        Some(stamp)
     }
 
     /// Drops the readers that have left, and the keys that only those had read.
@@ -120,14 +128,34 @@ impl Tracker {
         self.table.lock().expect("a panic ends the process")
     }
 
-    /// Comes before a client reads the key. If this returns false, read its stamp, and call [`Tracker::begin`].
-    pub fn join(&self, key: &Bytes, reader: &Arc<Stale>) -> bool {
+    /// Comes before a client reads the key. If this returns no stamp, read one, and call [`Tracker::begin`].
+    pub fn join(&self, key: &Bytes, reader: &Arc<Stale>) -> Option<Stamp> {
         self.table().join(key, None, reader)
     }
 
-    pub fn begin(&self, key: &Bytes, stamp: Stamp, reader: &Arc<Stale>) {
-        self.table().join(key, Some(stamp), reader);
-        self.has_keys.notify_one();
+    /// Returns the stamp under which the key is tracked, for another reader may have come first.
+    pub fn begin(&self, key: &Bytes, stamp: Stamp, reader: &Arc<Stale>) -> Option<Stamp> {
+        self.table().join(key, Some(stamp), reader).inspect(|_| self.has_keys.notify_one())
+    }
+
+    /// Comes with the reply to a read. Tells the reader of the key, unless it is still tracking that under the `stamp` from
+    /// before the read.
+    pub fn confirm(&self, key: &Bytes, stamp: Option<Stamp>, reader: &Arc<Stale>) {
+        let holds = |it: &Entry| Some(it.stamp) == stamp && it.readers.contains_key(&address_of(reader));
+        if !self.table().entries.get(key).is_some_and(holds) {
+            reader.add(key);
+        }
+    }
+
+    /// Tells a reader of all its keys now, and so of no later change.
+    pub fn dismiss(&self, reader: &Arc<Stale>) {
+        let table = &mut *self.table();
+        for (key, entry) in &mut table.entries {
+            if entry.readers.remove(&address_of(reader)).is_some() {
+                table.pairs -= 1;
+                reader.add(key);
+            }
+        }
     }
 
     /// Tells its readers at once.
@@ -171,10 +199,10 @@ impl Tracker {
 fn a_key_that_gives_way_to_others_is_told_of() {
     let (tracker, reader) = (Tracker::default(), Arc::<Stale>::default());
     let keys = Vec::from_iter((0..KEYS_MAX + 1000).map(|index| Bytes::from(index.to_string())));
-    keys.iter().for_each(|key| tracker.begin(key, Stamp::Fleeting, &reader));
+    keys.iter().for_each(|key| _ = tracker.begin(key, Stamp::Fleeting, &reader));
     let told = reader.take();
     assert_eq!((told.len(), tracker.key_count()), (1000, KEYS_MAX));
-    assert!(keys.iter().all(|key| told.contains(key) != tracker.join(key, &reader)));
+    assert!(keys.iter().all(|key| told.contains(key) != tracker.join(key, &reader).is_some()));
     drop(reader);
     tracker.table().prune();
     assert_eq!(tracker.key_count(), 0);

@@ -64,6 +64,7 @@ use self::ranges::By;
 use self::rights::{PLAIN, Scope};
 use self::scripts::{Binding, Naming};
 pub use self::subcommand::{bad_subcommand, check_subcommand};
+use self::tracking::Trail;
 use crate::draft::Draft;
 use crate::lua::script_cache::CacheDraft;
 use crate::pubsub::message::Kind;
@@ -598,8 +599,8 @@ pub struct Request {
     pub binding: Option<Binding>,
     /// Only a script may have one.
     pub scope: Option<Arc<Scope>>,
-    /// Its client is told when one of its keys changes.
-    pub is_tracked: bool,
+    /// Present if its connection tracks keys, and must know which it has read or written.
+    pub trail: Option<Arc<Trail>>,
 }
 
 impl Request {
@@ -612,7 +613,7 @@ impl Request {
         {
             Err(Reply::wrong_arity(command.name))
         } else if count == command.arity || (command.arity < 0 && count >= -command.arity) {
-            let mut request = Request { command, words, binding: None, scope: None, is_tracked: false };
+            let mut request = Request { command, words, binding: None, scope: None, trail: None };
             databases::place_new(&mut request);
             Ok(request)
         } else {
@@ -793,7 +794,8 @@ impl Request {
                 let call = |draft: &mut Draft, access, words| {
                     call_from_script(draft, access, words, scope, &mut database)
                 };
-                scripts::run(draft, binding, naming, &self.words, access, call)
+                let run = |draft: &mut Draft| scripts::run(draft, binding, naming, &self.words, access, call);
+                tracking::observe(self.trail.as_deref().filter(|_| writes), draft, run)
             }
         })
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use client::Database;
 
-use super::{Action, Request, databases, sort, tracking};
+use super::{Action, Request, databases, sort};
 use crate::resp::reply::{Reply, quoted};
 use crate::resp::words::option_name;
 use crate::stats::activity::Client;
@@ -41,9 +41,6 @@ pub fn admit(
         return Err(DATABASE_IN_DOUBT);
     }
     databases::place(&mut request, database);
-    if let Some(state) = &session.tracking {
-        tracking::mark(state, &mut request, || context() == Context::Transaction);
-    }
     check(session, &mut request, database, context)?;
     Ok(request)
 }

@@ -1,9 +1,12 @@
 //! CLIENT TRACKING and CLIENT CACHING, and which of a connection's commands the [tracker](crate::tracker) hears of.
 //!
-//! A connection tells its client of stale keys only between turns. So a key whose stamp is noted at the start of a turn is told
-//! of after the reply that has its value, however soon it changes.
+//! Each command leaves a [`Trail`]. The stamps of its keys are noted there before it reads them, also of those that a script
+//! turns out to use. Once its reply is in the output, the trail says which keys to confirm, and which it may have written.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use client::ValueKind;
@@ -13,12 +16,28 @@ use futures::{StreamExt, stream};
 use super::{Action, Request, hashes};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Protocol, Reply};
-use crate::resp::words::lowercase;
+use crate::resp::words::{lowercase, option_name};
 use crate::store::session::{Session, Tracking};
-use crate::store::{Access, Store, distinct};
+use crate::store::{Access, Store};
 use crate::tracker::{Stale, Stamp};
 
 const STAMPS_AT_ONCE: usize = 32;
+
+/// What one command has to do with its client's cache.
+pub struct Trail {
+    reader: Arc<Stale>,
+    /// Its client may cache the reply.
+    is_tracked: bool,
+    may_have_written: AtomicBool,
+    /// Each key that it may have used, and the stamp from before that if one was read.
+    keys: Mutex<BTreeMap<Bytes, Option<Stamp>>>,
+}
+
+impl Trail {
+    fn keys(&self) -> MutexGuard<'_, BTreeMap<Bytes, Option<Stamp>>> {
+        self.keys.lock().expect("a panic ends the process")
+    }
+}
 
 /// The words after CLIENT TRACKING.
 pub fn switch(session: &mut Session, switch: &[u8], options: &[Bytes]) -> Answer {
@@ -57,7 +76,7 @@ pub fn caching(session: &mut Session, answer: &[u8]) -> Answer {
         ));
     };
     match (&lowercase(answer)[..], tracking.asks_for) {
-        (b"yes", Some(true)) | (b"no", Some(false)) => tracking.is_exception.set(true),
+        (b"yes", Some(true)) | (b"no", Some(false)) => tracking.wish.set(tracking.asks_for),
         (b"yes", _) => {
             return Err(Reply::fixed_error(
                 "ERR CLIENT CACHING YES is only valid when tracking is enabled in OPTIN mode.",
@@ -73,44 +92,95 @@ pub fn caching(session: &mut Session, answer: &[u8]) -> Answer {
     Ok(Reply::OK)
 }
 
-/// Comes as a command is admitted. CLIENT CACHING speaks of the next one, or of all of a transaction.
-pub fn mark(tracking: &Tracking, request: &mut Request, is_in_transaction: impl Fn() -> bool) {
-    let by_default = tracking.asks_for != Some(true);
-    request.is_tracked = request.writes() == Some(false) && by_default != tracking.is_exception.get();
-    if tracking.is_exception.get() {
-        tracking.is_exception.set(match request.command.action {
-            Action::Multi => true,
-            Action::Exec | Action::Discard => false,
-            _ => request.command.name == "client" || is_in_transaction(),
-        });
+/// Comes for every command, also for one that has been rejected. CLIENT CACHING speaks of the next, or of all of a transaction.
+pub fn mark(tracking: &Tracking, request: Option<&mut Request>, is_in_transaction: impl Fn() -> bool) {
+    let wish = tracking.wish.take();
+    let Some(request) = request else { return };
+    let lasts = |&tracks: &bool| match request.command.action {
+        Action::Multi => true,
+        Action::Exec | Action::Discard => false,
+        // Servers differ in whether another CLIENT ends it. To track too much is harmless.
+        _ => (tracks && request.command.name == "client") || is_in_transaction(),
+    };
+    tracking.wish.set(wish.filter(lasts));
+    let Some(writes) = request.writes() else { return };
+    let is_write = writes && !may_only_read(request);
+    request.trail = Some(Arc::new(Trail {
+        reader: tracking.stale.clone(),
+        is_tracked: !is_write && wish.unwrap_or(tracking.asks_for != Some(true)),
+        may_have_written: is_write.into(),
+        keys: Mutex::default(),
+    }));
+}
+
+/// For a command that can write: whether these words ask only for an answer, or only its run will tell.
+fn may_only_read(request: &Request) -> bool {
+    let words = &request.words;
+    match request.command.name {
+        "sort" | "georadius" | "georadiusbymember" => request.only_key().is_some(),
+        "bitfield" => !words[2..].iter().any(|word| matches!(&option_name(word)[..], b"set" | b"incrby")),
+        "getex" => words.len() == 2,
+        "hgetex" => &option_name(&words[2])[..] == b"fields",
+        _ => request.is_script(),
     }
 }
 
-/// Comes before a turn. Each request that it may run comes with the place of the command that would run it.
-pub async fn prepare<'a>(session: &mut Session, requests: impl Iterator<Item = (usize, &'a Request)>) {
+/// Runs a script that can write, and notes in its trail whether it may have. One that is deferred goes on out of sight.
+pub fn observe(trail: Option<&Trail>, draft: &mut Draft, run: impl FnOnce(&mut Draft) -> Answer) -> Answer {
+    let Some(trail) = trail else { return run(draft) };
+    let before = draft.savepoint();
+    let answer = run(draft);
+    trail
+        .may_have_written
+        .fetch_or(draft.has_written_since(&before) || answer == Err(Reply::Deferred), Relaxed);
+    answer
+}
+
+/// Comes before a turn. Each request that it may run comes with the place of the command that would run it. The command at
+/// some places `has_run` already, and keeps the stamps from before that.
+pub async fn prepare<'a>(
+    session: &mut Session,
+    requests: impl Iterator<Item = (usize, &'a Request)>,
+    has_run: impl Fn(usize) -> bool,
+) {
     let Some(tracking) = &mut session.tracking else { return };
-    let (store, tracker) = (&session.store, &session.store.worker.shared.tracker);
-    let mut unknown = Vec::new();
-    tracking.written.clear();
+    tracking.trails.retain(|&(place, _)| has_run(place));
+    let mut uses = Vec::new();
     for (place, request) in requests {
-        unknown
-            .extend(request.keys().filter(|key| request.is_tracked && !tracker.join(key, &tracking.stale)));
-        let written = request.keys().filter(|_| request.writes() == Some(true));
-        tracking.written.extend(written.map(|key| (place, key.clone())));
+        let Some(trail) = &request.trail else { continue };
+        tracking.trails.push((place, trail.clone()));
+        uses.extend(request.keys().map(|key| (&**trail, key)));
     }
-    note_stamps(store, &distinct(unknown.into_iter()), &tracking.stale).await;
+    note_uses(&session.store, &uses).await;
 }
 
-async fn note_stamps(store: &Store, keys: &[Bytes], reader: &Arc<Stale>) {
-    let mut stamps = stream::iter(keys).map(|key| stamp(store, key)).buffered(STAMPS_AT_ONCE);
-    let mut has_failed = false;
-    for key in keys {
-        let stamp = if has_failed { None } else { stamps.next().await.and_then(Result::ok) };
-        has_failed = stamp.is_none();
-        match stamp {
-            Some(stamp) => store.worker.shared.tracker.begin(key, stamp, reader),
-            None => reader.add(key),
-        }
+/// Comes before some of `requests` use `keys` that they have not named. Those that are answered are so together, and one trail
+/// takes the keys for all. It cannot know what the others write.
+pub async fn prepare_for_others(store: &Store, requests: &[Request], keys: &[Bytes]) {
+    let searchers = || requests.iter().filter(|it| it.trail.is_some() && it.may_use_other_keys());
+    let trails = || searchers().filter_map(|request| request.trail.as_deref());
+    let Some(trail) = trails().find(|trail| trail.is_tracked).or(trails().next()) else { return };
+    if searchers().nth(1).is_some() && searchers().any(|request| request.writes() == Some(true)) {
+        trail.may_have_written.store(true, Relaxed);
+    }
+    Box::pin(note_uses(store, &Vec::from_iter(keys.iter().map(|key| (trail, key))))).await;
+}
+
+async fn note_uses(store: &Store, uses: &[(&Trail, &Bytes)]) {
+    let (Some((Trail { reader, .. }, _)), tracker) = (uses.first(), &store.worker.shared.tracker) else {
+        return;
+    };
+    let tracked = uses.iter().filter(|(trail, _)| trail.is_tracked);
+    let mut stamps = BTreeMap::from_iter(tracked.map(|&(_, key)| (key, tracker.join(key, reader))));
+    let unknown = Vec::from_iter(stamps.iter().filter(|(_, stamp)| stamp.is_none()).map(|(&key, _)| key));
+    let mut reads = stream::iter(&unknown).map(|key| stamp(store, key)).buffered(STAMPS_AT_ONCE);
+    for &key in &unknown {
+        // Each further read might wait as long as one that has failed.
+        let Some(Ok(stamp)) = reads.next().await else { break };
+        stamps.insert(key, tracker.begin(key, stamp, reader));
+    }
+    for &(trail, key) in uses {
+        trail.keys().insert(key.clone(), stamps.get(key).copied().flatten());
     }
 }
 
@@ -128,9 +198,20 @@ async fn stamp(store: &Store, key: &Bytes) -> Result<Stamp, Reply> {
     Ok(Stamp::from(&found))
 }
 
-/// Comes after a turn that has answered so many commands. A client hears of its own writes together with their replies.
-pub fn note_writes(session: &mut Session, answered: usize) {
-    let Some(tracking) = &mut session.tracking else { return };
-    let written = std::mem::take(&mut tracking.written).into_iter().filter(|&(place, _)| place < answered);
-    written.for_each(|(_, key)| session.store.worker.shared.tracker.note_write(&key));
+/// Comes once so many more replies are in the output. A client hears of its own writes together with their replies.
+pub fn note_replies(session: &mut Session, count: usize) {
+    let (Some(tracking), tracker) = (&mut session.tracking, &session.store.worker.shared.tracker) else {
+        return;
+    };
+    for (_, trail) in tracking.trails.extract_if(.., |(place, _)| *place < count) {
+        for (key, &stamp) in trail.keys().iter() {
+            if trail.may_have_written.load(Relaxed) {
+                tracker.note_write(key);
+            }
+            if trail.is_tracked {
+                tracker.confirm(key, stamp, &trail.reader);
+            }
+        }
+    }
+    tracking.trails.iter_mut().for_each(|(place, _)| *place -= count);
 }

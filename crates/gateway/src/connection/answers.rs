@@ -75,7 +75,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             }
         }
         if self.session.tracking.is_some() {
-            tracking::note_writes(&mut self.session, count);
+            tracking::note_replies(&mut self.session, count);
             Feed::of(&self.session).tell_of_stale_keys(&mut self.output);
         }
     }

@@ -222,7 +222,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 }
                 request => request,
             };
-            self.pipeline.push(request, self.now, came_at, is_overdue);
+            self.pipeline.push(request, self.session.tracking.as_deref(), self.now, came_at, is_overdue);
         }
         // A turn may take all that the pipeline holds, so these may be the first whose age anybody sees.
         if was_empty {
@@ -241,7 +241,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 None => &TOO_FAR_AHEAD,
             };
             self.session.doubts_database |= refused.would_leave(self.session.database());
-            self.pipeline.push_refused(refused, error, self.now);
+            self.pipeline.push_refused(refused, error, self.session.tracking.as_deref(), self.now);
             if !self.intake.backlog.is_refusing() {
                 self.refusal = None;
             }

@@ -166,7 +166,7 @@ impl SentRequest {
             Arc::new(Scope { database, user: user.map(|place| users[place].clone()), log: None })
         };
         let (command, words) = (&COMMANDS[usize::from(self.place)], receive(self.words));
-        Request { command, words, binding, scope: self.scope.map(scope), is_tracked: false }
+        Request { command, words, binding, scope: self.scope.map(scope), trail: None }
     }
 }
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use tokio::sync::MutexGuard;
 
-use crate::commands::Request;
+use crate::commands::{Request, tracking};
 use crate::draft::Lacking;
 use crate::resp::reply::Reply;
 use crate::resp::words::footprint_bytes;
@@ -37,6 +37,7 @@ impl<'a> KeySearch<'a> {
     /// Scripts that name a key after a counter, or after the head of a queue, spoil each other's searches. So from their second
     /// miss on they take turns. None waits for long, since the one in front may need boxes that it does not.
     pub async fn add(&mut self, requests: &[Request], Lacking(lacking): Lacking) {
+        tracking::prepare_for_others(self.store, requests, &lacking).await;
         self.keys = distinct(self.keys.iter().chain(&lacking)).into();
         self.misses += 1;
         if self.misses == 2 {

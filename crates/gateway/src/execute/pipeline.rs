@@ -42,7 +42,7 @@ use crate::resp::reply::Reply;
 use crate::resp::request::is_of_skipped_watch;
 use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
-use crate::store::session::Session;
+use crate::store::session::{Session, Tracking};
 use crate::store::{Access, Store};
 use crate::users::Context;
 
@@ -282,7 +282,17 @@ impl Pipeline {
     }
 
     /// If a command is `overdue`, so are all before it.
-    pub fn push(&mut self, request: Result<Request, Reply>, now: Time, came_at: Time, overdue: bool) {
+    pub fn push(
+        &mut self,
+        mut request: Result<Request, Reply>,
+        tracking: Option<&Tracking>,
+        now: Time,
+        came_at: Time,
+        overdue: bool,
+    ) {
+        if let Some(tracking) = tracking {
+            tracking::mark(tracking, request.as_mut().ok(), || self.context() == Context::Transaction);
+        }
         let writes = request.as_ref().ok().and_then(Request::writes);
         let has_effect =
             |it: &Request| matches!(it.command.action, Action::Keyspace(Walk::Flush) | Action::Publish);
@@ -299,12 +309,13 @@ impl Pipeline {
     }
 
     /// Nothing may be waiting, for the transaction changes at once.
-    pub fn push_refused(&mut self, refused: Refused, error: &Reply, now: Time) {
+    pub fn push_refused(&mut self, refused: Refused, error: &Reply, tracking: Option<&Tracking>, now: Time) {
         self.transaction.pass_over(&refused);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);
             self.push(
                 if is_multi { Request::new(vec!["MULTI".into()]) } else { Err(error.clone()) },
+                tracking,
                 now,
                 now,
                 false,
@@ -455,15 +466,18 @@ impl Pipeline {
             functions::bind(&libraries, self.waiting.iter_mut().flat_map(|it| &mut it.request));
         }
         let is_exec = |it: &Request| matches!(it.command.action, Action::Exec);
-        if !self.transaction.is_open() {
+        if self.transaction.is_open() {
+            let queued = if self.waiting[0].request.as_ref().is_ok_and(is_exec) {
+                self.transaction.queued()
+            } else {
+                &[]
+            };
+            tracking::prepare(session, queued.iter().map(|request| (0, request)), |_| false).await;
+        } else {
             let requests = self.waiting.iter().enumerate();
-            tracking::prepare(
-                session,
-                requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?))),
-            )
-            .await;
-        } else if self.waiting[0].request.as_ref().is_ok_and(is_exec) {
-            tracking::prepare(session, self.transaction.queued().iter().map(|request| (0, request))).await;
+            let requests = requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?)));
+            let has_run = |place: usize| place < self.begun_count && self.waiting[place].request.is_err();
+            tracking::prepare(session, requests, has_run).await;
         }
     }
 
@@ -666,7 +680,7 @@ fn a_watch_that_was_skipped_for_want_of_memory_shares_no_turn_with_other_refusal
     };
     let mut pipeline = Pipeline::new();
     for error in [TOO_FAR_AHEAD, OVERLOADED, skipped, OVERLOADED] {
-        pipeline.push(Err(error), Time::ZERO, Time::ZERO, false);
+        pipeline.push(Err(error), None, Time::ZERO, Time::ZERO, false);
     }
     assert_eq!(pipeline.leading_refusals(), 2);
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use client::Database;
 
 use crate::cluster::KnownMap;
+use crate::commands::tracking::Trail;
 use crate::pubsub::mesh::{Mailbox, Subscription};
 use crate::pubsub::message::Kind;
 use crate::resp::reply::Protocol;
@@ -16,7 +17,7 @@ use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
 use crate::tracker::Stale;
-use crate::users::{DEFAULT, Login};
+use crate::users::{DEFAULT, Login, User};
 
 /// What CLIENT REPLY has asked for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -46,10 +47,10 @@ pub struct Tracking {
     pub stale: Arc<Stale>,
     /// What CLIENT CACHING may ask for: yes under OPTIN, and no under OPTOUT.
     pub asks_for: Option<bool>,
-    /// It has asked for that.
-    pub is_exception: Cell<bool>,
-    /// The keys that this turn may write, each with the place of its command.
-    pub written: Vec<(usize, Bytes)>,
+    /// What it has asked for, until the command that it speaks of has come.
+    pub wish: Cell<Option<bool>>,
+    /// Of the commands that have run or may run in this turn, each with the place of its reply among those to come.
+    pub trails: Vec<(usize, Arc<Trail>)>,
 }
 
 pub struct Session {
@@ -129,7 +130,19 @@ impl Session {
 
     pub fn log_in(&mut self, login: Option<Login>) {
         self.client().set_user(login.as_ref().map_or(DEFAULT.into(), |login| login.user.name.clone()));
-        (self.login, self.authenticated) = (login, true);
+        let before = std::mem::replace(&mut self.login, login);
+        self.authenticated = true;
+        self.review_tracking(before.as_ref().map(|login| &*login.user));
+    }
+
+    /// Comes when its user was another `before`, where `None` is `default`. A client may not learn when a key changes that it
+    /// may no longer read, nor keep a stale copy of it. So it is told of all its keys now.
+    fn review_tracking(&self, before: Option<&User>) {
+        if let (Some(tracking), Some(login)) = (&self.tracking, &self.login)
+            && !before.is_some_and(|before| before.uses_keys_as(&login.user))
+        {
+            self.shared().tracker.dismiss(&tracking.stale);
+        }
     }
 
     /// Whether no change of its rights can have been answered that this gateway lacks.
@@ -148,6 +161,7 @@ impl Session {
     pub fn follow_rights(&mut self) -> bool {
         let users = &self.store.worker.shared.users;
         let Some(login) = self.login.as_mut().filter(|login| users.has_news_for(login)) else { return false };
+        let before = login.user.clone();
         let is_there = users.update(login);
         let may_hear = |kind| {
             let mut names = self.subscription.iter().flat_map(|it| it.names(kind));
@@ -157,6 +171,7 @@ impl Session {
             self.subscription = None;
             self.client().kill();
         }
+        self.review_tracking(Some(&before));
         true
     }
 

@@ -66,6 +66,12 @@ impl User {
         }
     }
 
+    /// Whether the two have the same rules on commands, keys and databases.
+    pub fn uses_keys_as(&self, other: &User) -> bool {
+        let rules = |it: &Selector| (it.command_rules(), it.key_rules(), it.database_rule());
+        self.all_selectors().map(rules).eq(other.all_selectors().map(rules))
+    }
+
     pub fn may_hear(&self, name: &[u8], is_pattern: bool) -> bool {
         self.all_selectors().any(|selector| selector.has_channel(name, is_pattern))
     }

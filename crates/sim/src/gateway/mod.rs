@@ -26,6 +26,7 @@ mod slow_scripts;
 mod snapshots;
 mod socket;
 mod times;
+mod tracking;
 mod write_batches;
 
 use std::cell::{Cell, RefCell};

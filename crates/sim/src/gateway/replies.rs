@@ -70,7 +70,7 @@ fn a_reply_does_not_wait_for_the_command_behind_it() {
     });
 }
 
-fn with_room_for_large_values(recipe: &mut Recipe) {
+pub(super) fn with_room_for_large_values(recipe: &mut Recipe) {
     (recipe.region_bytes, recipe.geometry.segment_bytes) = (64 << 20, 256 << 10);
     allow_for_slow_frames(recipe);
 }

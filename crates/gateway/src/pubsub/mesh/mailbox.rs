@@ -168,7 +168,7 @@ impl Mailbox {
 
 #[test]
 fn a_message_that_its_subscriber_may_not_hear_ends_the_mailbox() {
-    let may_hear = |name: &[u8], is_pattern| name == b"news" && !is_pattern;
+    let may_hear = |name: &[u8], is_pattern: bool| name == b"news" && !is_pattern;
     for (channel, pattern) in [("orders", None), ("news", Some("news"))] {
         let mailbox = Mailbox::default();
         let put = |channel: &'static str, pattern: Option<&'static str>| {

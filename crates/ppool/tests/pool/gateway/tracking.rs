@@ -63,6 +63,37 @@ fn a_client_is_told_of_every_kind_of_change() {
 }
 
 #[test]
+fn whatever_a_script_has_read_is_tracked() {
+    let (_pool, [one, other]) = patient_pool(&[]);
+    let mut writer = Wire::connect(&one);
+    let code = "#!lua name=look\nredis.register_function{function_name = 'look', flags = {'no-writes'},
+        callback = function(keys) return redis.call('GET', keys[1]) end}";
+    writer.send(&encode(&["FUNCTION", "LOAD", code])).unwrap();
+    assert_eq!(writer.reply(), "$4 look");
+    for (read, database) in [
+        ("FCALL look 1 price", 0),
+        ("EVAL return(redis.call('GET',KEYS[1])) 1 price", 0),
+        ("EVAL return(redis.call('GET','price')) 0", 0),
+        ("EVAL_RO redis.call('SELECT',1)return(redis.call('GET',KEYS[1])) 1 price", 1),
+    ] {
+        for commands in [&[read][..], &["MULTI", read, "EXEC"]] {
+            writer.expect(&format!("SELECT {database} => +OK \n SET price 1 => +OK"));
+            let mut reader = tracking(&other, "");
+            assert!(reader.pipeline(commands).pop().unwrap().ends_with("$1 1"));
+            writer.expect("SET price 2 => +OK");
+            assert_eq!(reader.reply(), word_of("price"), "after {commands:?}");
+        }
+    }
+    // Its own write is told of with the reply.
+    let mut reader = tracking(&other, "");
+    reader.expect("GET price => $1 2");
+    reader
+        .send(&(encode(&["EVAL", "return redis.call('INCR', 'price')", "0"]) + &encode(&["PING"])))
+        .unwrap();
+    assert_eq!([(); 3].map(|()| reader.reply()), [":3", &word_of("price"), "+PONG"]);
+}
+
+#[test]
 fn only_the_chosen_reads_are_tracked() {
     let (_pool, [address]) = patient_pool(&[]);
     let mut writer = Wire::connect(&address);
