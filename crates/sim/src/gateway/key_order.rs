@@ -3,8 +3,9 @@
 use gateway::Order;
 
 use super::order::{Fate, Sighting};
-use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, Step, run_seeds_with};
+use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, Step, run_seed};
 use crate::recipe::ms;
+use crate::scenarios::on_seeds;
 
 const GATEWAY: usize = 0;
 
@@ -55,7 +56,6 @@ fn record(scene: &Scene, acknowledged: usize, steps: &[Step], replies: &[String]
     let (mut log, mut sightings) = (scene.log.borrow_mut(), Vec::new());
     for (place, (step, reply)) in steps.iter().zip(replies).enumerate() {
         let has_failed = reply.starts_with('-');
-        scene.pool.count(if has_failed { "commands failed" } else { "commands done" }, 1);
         match *step {
             Step::Write { .. } if reply.starts_with("-UNKNOWN") => {}
             Step::Write { number, .. } if has_failed => log.end_write(number, Fate::Refused),
@@ -80,7 +80,7 @@ fn record(scene: &Scene, acknowledged: usize, steps: &[Step], replies: &[String]
 
 #[test]
 fn by_key_order_a_read_through_a_pattern_sees_just_the_writes_before_it() {
-    run_seeds_with(1, Clocks::True, async |scene: Scene| {
+    let script = async |scene: Scene| {
         scene.restart_gateway_with(Order::Key, GATEWAY);
         let mut client = scene.connect_with(GATEWAY, 10_000);
         for (key, name) in scene.keys.iter().enumerate() {
@@ -91,5 +91,6 @@ fn by_key_order_a_read_through_a_pattern_sees_just_the_writes_before_it() {
         }
         scene.under_faults(keep_writing_and_sorting(&scene)).await??;
         scene.log.borrow().judge()
-    });
+    };
+    on_seeds(24, &move |seed, traced| run_seed(seed, 1, traced, Clocks::True, script));
 }
