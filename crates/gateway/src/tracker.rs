@@ -9,6 +9,7 @@
 //! [confirmed](Tracker::confirm) once its reply is in the output.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
@@ -61,6 +62,22 @@ impl Stale {
 
     pub fn take(&self) -> IndexSet<Bytes> {
         std::mem::take(&mut self.keys.lock().expect("a panic ends the process"))
+    }
+}
+
+/// What one command has to do with its client's cache.
+pub struct Trail {
+    pub reader: Arc<Stale>,
+    /// Its client may cache the reply.
+    pub is_tracked: bool,
+    pub may_have_written: AtomicBool,
+    /// Each key that it may have used, and the stamp from before that if one was read.
+    pub keys: Mutex<BTreeMap<Bytes, Option<Stamp>>>,
+}
+
+impl Trail {
+    pub fn keys(&self) -> MutexGuard<'_, BTreeMap<Bytes, Option<Stamp>>> {
+        self.keys.lock().expect("a panic ends the process")
     }
 }
 

@@ -64,7 +64,6 @@ use self::ranges::By;
 use self::rights::{PLAIN, Scope};
 use self::scripts::{Binding, Naming};
 pub use self::subcommand::{bad_subcommand, check_subcommand};
-use self::tracking::Trail;
 use crate::draft::Draft;
 use crate::lua::script_cache::CacheDraft;
 use crate::pubsub::message::Kind;
@@ -73,6 +72,7 @@ use crate::resp::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 use crate::stats::activity::Label;
 use crate::store::session::Session;
 use crate::store::{Access, Needs};
+use crate::tracker::Trail;
 
 /// `words[0]` is the command's name, and the number of words suits its arity.
 type OnKeys = fn(draft: &mut Draft, words: &[Bytes]) -> Answer;

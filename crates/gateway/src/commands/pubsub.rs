@@ -4,13 +4,13 @@ use bytes::Bytes;
 
 use super::subcommand::bad_subcommand;
 use crate::draft::Draft;
-use crate::pubsub::hearer::Hearer;
 use crate::pubsub::mesh::Subscription;
 use crate::pubsub::message::{Kind, Message};
 use crate::resp::glob::Glob;
 use crate::resp::reply::{Answer, Reply};
 use crate::resp::words::lowercase;
 use crate::store::Store;
+use crate::store::hearer::Hearer;
 use crate::store::session::Session;
 
 /// Each message's channel is matched against every pattern.

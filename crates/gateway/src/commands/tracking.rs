@@ -4,9 +4,8 @@
 //! turns out to use. Once its reply is in the output, the trail says which keys to confirm, and which it may have written.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use client::ValueKind;
@@ -19,25 +18,9 @@ use crate::resp::reply::{Answer, Protocol, Reply};
 use crate::resp::words::{lowercase, option_name};
 use crate::store::session::{Session, Tracking};
 use crate::store::{Access, Store};
-use crate::tracker::{Stale, Stamp};
+use crate::tracker::{Stamp, Trail};
 
 const STAMPS_AT_ONCE: usize = 32;
-
-/// What one command has to do with its client's cache.
-pub struct Trail {
-    reader: Arc<Stale>,
-    /// Its client may cache the reply.
-    is_tracked: bool,
-    may_have_written: AtomicBool,
-    /// Each key that it may have used, and the stamp from before that if one was read.
-    keys: Mutex<BTreeMap<Bytes, Option<Stamp>>>,
-}
-
-impl Trail {
-    fn keys(&self) -> MutexGuard<'_, BTreeMap<Bytes, Option<Stamp>>> {
-        self.keys.lock().expect("a panic ends the process")
-    }
-}
 
 /// The words after CLIENT TRACKING.
 pub fn switch(session: &mut Session, switch: &[u8], options: &[Bytes]) -> Answer {

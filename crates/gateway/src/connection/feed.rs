@@ -6,10 +6,10 @@ use tokio::io::AsyncWrite;
 
 use crate::commands::databases::name_of;
 use crate::connection::output::{Output, WRITE_BYTES};
-use crate::pubsub::hearer::Hearer;
 use crate::pubsub::mesh::Gap;
 use crate::resp::reply::{Protocol, Reply};
 use crate::store::Access;
+use crate::store::hearer::Hearer;
 use crate::store::session::Session;
 use crate::tracker::Stale;
 

@@ -5,9 +5,9 @@ use crate::execute;
 use crate::execute::transaction::Transaction;
 use crate::execute::{blocking, functions, script_command};
 use crate::lua::script_cache::CacheDraft;
-use crate::pubsub::hearer::Hearer;
 use crate::resp::reply::{Answer, Cause, Reply};
 use crate::resp::request::is_of_skipped_watch;
+use crate::store::hearer::Hearer;
 use crate::store::session::Session;
 
 /// Runs one command to its end. Those that wait are boxed, so that the others need not make room for them.

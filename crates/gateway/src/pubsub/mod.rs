@@ -1,7 +1,6 @@
 //! What gateways tell each other: messages, keyspace events, and news for clients that are blocked.
 
 pub(crate) mod events;
-pub(crate) mod hearer;
 pub(crate) mod key_filter;
 pub(crate) mod mesh;
 pub(crate) mod message;

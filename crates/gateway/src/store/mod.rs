@@ -12,6 +12,7 @@
 //! overdue write is refused. An overdue read can do no harm and gets a short try, so healthy boxes still answer. However short
 //! the wait, no write leaves for a [caller](crate::patience::caller) that has given up.
 
+pub(crate) mod hearer;
 mod joint;
 pub(crate) mod quick_gets;
 pub(crate) mod session;

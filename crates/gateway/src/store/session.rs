@@ -8,7 +8,6 @@ use bytes::Bytes;
 use client::Database;
 
 use crate::cluster::KnownMap;
-use crate::commands::tracking::Trail;
 use crate::pubsub::mesh::{Mailbox, Subscription};
 use crate::pubsub::message::Kind;
 use crate::resp::reply::Protocol;
@@ -16,7 +15,7 @@ use crate::setting::Hold;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
-use crate::tracker::Stale;
+use crate::tracker::{Stale, Trail};
 use crate::users::{DEFAULT, Login, User};
 
 /// What CLIENT REPLY has asked for.

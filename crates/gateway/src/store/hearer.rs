@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use super::mesh::{Gap, Mailbox};
+use crate::pubsub::mesh::{Gap, Mailbox};
 use crate::resp::reply::Reply;
 use crate::store::session::Session;
 use crate::users::User;
