@@ -13,6 +13,9 @@
 //! - Any other command, by itself.
 //!
 //! Otherwise writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
+//!
+//! Under [`Order::Key`] the folds of several tags share a turn, but only of commands that [keep to their tag](Waiting::sole_key).
+//! Some may then have run ahead of the first. Any other command begins once all before it have ended, and none behind it has begun.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -39,7 +42,7 @@ use crate::resp::reply::Reply;
 use crate::resp::request::is_of_skipped_watch;
 use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
-use crate::store::session::Session;
+use crate::store::session::{Session, Tracking};
 use crate::store::{Access, Store};
 use crate::users::Context;
 
@@ -91,6 +94,11 @@ impl Waiting {
 
     fn only_key(&self) -> Option<&Bytes> {
         Some(&self.request.as_ref().ok()?.words[self.key_at? as usize])
+    }
+
+    /// Its only key, if it uses no other.
+    fn sole_key(&self) -> Option<&Bytes> {
+        self.only_key().filter(|_| self.request.as_ref().is_ok_and(|it| !it.may_use_other_keys()))
     }
 
     fn tag(&self) -> Option<&[u8]> {
@@ -175,6 +183,12 @@ impl Pipeline {
     /// Whether the first command names keys.
     pub fn is_next_for_pool(&self) -> bool {
         self.arrivals.front().is_some_and(|first| first.writes.is_some())
+    }
+
+    /// Whether the first command is still to be run, and might do what its user may not. MULTI stands among refusals too.
+    pub fn needs_rights_next(&self) -> bool {
+        let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
+        first.is_some_and(|request| !matches!(request.command.action, Action::Multi))
     }
 
     /// Whether the first command may wait for other clients.
@@ -268,7 +282,17 @@ impl Pipeline {
     }
 
     /// If a command is `overdue`, so are all before it.
-    pub fn push(&mut self, request: Result<Request, Reply>, now: Time, came_at: Time, overdue: bool) {
+    pub fn push(
+        &mut self,
+        mut request: Result<Request, Reply>,
+        tracking: Option<&Tracking>,
+        now: Time,
+        came_at: Time,
+        overdue: bool,
+    ) {
+        if let Some(tracking) = tracking {
+            tracking::mark(tracking, request.as_mut().ok(), || self.context() == Context::Transaction);
+        }
         let writes = request.as_ref().ok().and_then(Request::writes);
         let has_effect =
             |it: &Request| matches!(it.command.action, Action::Keyspace(Walk::Flush) | Action::Publish);
@@ -285,12 +309,13 @@ impl Pipeline {
     }
 
     /// Nothing may be waiting, for the transaction changes at once.
-    pub fn push_refused(&mut self, refused: Refused, error: &Reply, now: Time) {
+    pub fn push_refused(&mut self, refused: Refused, error: &Reply, tracking: Option<&Tracking>, now: Time) {
         self.transaction.pass_over(&refused);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);
             self.push(
                 if is_multi { Request::new(vec!["MULTI".into()]) } else { Err(error.clone()) },
+                tracking,
                 now,
                 now,
                 false,
@@ -339,6 +364,12 @@ impl Pipeline {
         self.overdue_count = self.overdue_count.min(kept_count);
         self.shrink();
         refused
+    }
+
+    /// Refuses the commands that [`Pipeline::refuse_after`] has had to keep, since others behind them have run.
+    pub fn refuse_in_place(&mut self, error: &Reply) {
+        let unrun = self.waiting.iter_mut().take(self.begun_count).filter(|waiting| waiting.request.is_ok());
+        unrun.for_each(|waiting| *waiting = Waiting::new(Err(error.clone())));
     }
 
     /// Puts an error in the place of each large reply to a command with this `access` that has run ahead.
@@ -401,7 +432,7 @@ impl Pipeline {
                 Err(reply) if self.begun_count > 0 => reply,
                 request => Reply::of(Box::pin(dispatch::run(session, &mut self.transaction, request)).await),
             }]
-        } else if session.shared().order == Order::Key {
+        } else if session.shared().order == Order::Key && self.waiting[0].sole_key().is_some() {
             Box::pin(self.fold_each_tag(&session.store)).await
         } else if let count @ 1.. = self.leading_writes(&session.store) {
             let requests = Vec::from_iter(self.take(count));
@@ -435,15 +466,18 @@ impl Pipeline {
             functions::bind(&libraries, self.waiting.iter_mut().flat_map(|it| &mut it.request));
         }
         let is_exec = |it: &Request| matches!(it.command.action, Action::Exec);
-        if !self.transaction.is_open() {
+        if self.transaction.is_open() {
+            let queued = if self.waiting[0].request.as_ref().is_ok_and(is_exec) {
+                self.transaction.queued()
+            } else {
+                &[]
+            };
+            tracking::prepare(session, queued.iter().map(|request| (0, request)), |_| false).await;
+        } else {
             let requests = self.waiting.iter().enumerate();
-            tracking::prepare(
-                session,
-                requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?))),
-            )
-            .await;
-        } else if self.waiting[0].request.as_ref().is_ok_and(is_exec) {
-            tracking::prepare(session, self.transaction.queued().iter().map(|request| (0, request))).await;
+            let requests = requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?)));
+            let has_run = |place: usize| place < self.begun_count && self.waiting[place].request.is_err();
+            tracking::prepare(session, requests, has_run).await;
         }
     }
 
@@ -585,7 +619,7 @@ impl Pipeline {
     /// A turn under [`Order::Key`]: one fold for each tag, all at once. If one ends early, the replies behind its
     /// next command wait in their commands' places.
     async fn fold_each_tag(&mut self, store: &Store) -> Vec<Reply> {
-        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::only_key));
+        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::sole_key));
         let count = groups.iter().map(execute::Group::len).sum();
         let mut requests: Vec<_> = self.take(count).map(Some).collect();
         let bytes_max = store.turn_reply_bytes_max();
@@ -646,7 +680,7 @@ fn a_watch_that_was_skipped_for_want_of_memory_shares_no_turn_with_other_refusal
     };
     let mut pipeline = Pipeline::new();
     for error in [TOO_FAR_AHEAD, OVERLOADED, skipped, OVERLOADED] {
-        pipeline.push(Err(error), Time::ZERO, Time::ZERO, false);
+        pipeline.push(Err(error), None, Time::ZERO, Time::ZERO, false);
     }
     assert_eq!(pipeline.leading_refusals(), 2);
 }
