@@ -196,9 +196,10 @@ impl<'a> Collection<'a> {
         Collection::reading(&self.root, self.nodes, self.meter)
     }
 
-    /// Keeps the elements with these ranks, without reading them. Large values are kept only if asked for, and a
-    /// sorted set's long members are values.
-    pub fn excerpt(&self, ranks: Range<u64>, values: bool) -> Result<Excerpt> {
+    /// Keeps the elements with these ranks, without reading them. A hash's values are kept only if they are asked for.
+    pub fn excerpt(&self, ranks: Range<u64>, field_values: bool) -> Result<Excerpt> {
+        // To any other type a value in the tree is part of the element, like the rest of a sorted set's long member.
+        let values = field_values || self.held_type() != Some(Type::Hash);
         let count = ranks.end.saturating_sub(ranks.start);
         self.spend(count, KEEP_COST)?;
         let nodes = self.root.nodes_for(self.nodes, ranks, values)?;

@@ -85,13 +85,13 @@ pub struct Stretch {
     pub ranks: Range<u64>,
     pub order: Order,
     pub form: Form,
-    /// Whether the values in the tree are shown, and not only its keys.
-    pub values: bool,
+    /// Whether a hash's values are shown, and not only its fields.
+    pub field_values: bool,
 }
 
 impl Stretch {
     pub fn new(ranks: Range<u64>, form: Form) -> Stretch {
-        Stretch { ranks, order: Order::Ascending, form, values: true }
+        Stretch { ranks, order: Order::Ascending, form, field_values: true }
     }
 
     /// `page` gives the items for some of the ranks, in this order. If there are many, it runs while the reply is sent.
@@ -100,12 +100,12 @@ impl Stretch {
         collection: Collection,
         page: impl Fn(Collection, Range<u64>) -> Typed<Vec<Reply>> + Send + Sync + 'static,
     ) -> Typed<Reply> {
-        let Stretch { ranks, order, form, values } = self;
+        let Stretch { ranks, order, form, field_values } = self;
         let len = ranks.end.saturating_sub(ranks.start);
         if len <= AT_ONCE_MAX {
             return page(collection, ranks).map(|items| form.of(items));
         }
-        let excerpt = collection.excerpt(ranks.clone(), values)?;
+        let excerpt = collection.excerpt(ranks.clone(), field_values)?;
         let footprint_bytes = excerpt.bytes;
         let pages = move |Range { start, end }| {
             page(excerpt.open(), order.narrow(ranks.clone(), start, end - start)).map_err(refusal)

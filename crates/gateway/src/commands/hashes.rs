@@ -144,8 +144,10 @@ fn list(
         return read(draft, key, |hash| Ok(form.of(items(hash.pairs_at(0..u64::MAX, values)?))));
     }
     collections::read(draft, key, |collection| {
-        let stretch =
-            Stretch { values, ..Stretch::new(0..Hash::open(collection.view(), &[])?.count()?, form) };
+        let stretch = Stretch {
+            field_values: values,
+            ..Stretch::new(0..Hash::open(collection.view(), &[])?.count()?, form)
+        };
         stretch.list(collection, move |collection, ranks| {
             Hash::open(collection, &[])?.pairs_at(ranks, values).map(items)
         })

@@ -807,6 +807,10 @@ pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, 
         }
         replies.push(reply);
     }
+    // A long reply is made while it is sent. By then the writes could not be taken back, which may have removed what it shows.
+    if needs_of(requests).access == Access::Write && !draft.is_void() {
+        replies.iter().try_for_each(Reply::rehearse).inspect_err(|_| draft.discard_changes())?;
+    }
     Ok(replies)
 }
 

@@ -124,7 +124,7 @@ fn select(draft: &mut Draft, words: &[Bytes], mut query: Query) -> Result<(Range
 
 fn list_selected(draft: &mut Draft, words: &[Bytes], query: Query) -> Answer {
     let (ranks, order, with_scores) = select(draft, &words[1..], query)?;
-    let stretch = Stretch { ranks, order, form: scores::form(with_scores), values: false };
+    let stretch = Stretch { order, ..Stretch::new(ranks, scores::form(with_scores)) };
     collections::read(draft, &words[1], |collection| {
         stretch.list(collection, move |collection, ranks| {
             Ok(scores::items(SortedSet::open(collection)?.range(ranks, order)?, with_scores))

@@ -164,7 +164,14 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     async fn try_write(&mut self) -> io::Result<()> {
-        self.encode_queued();
+        if let Err(error) = self.encode_queued()
+            && self.buffer.is_empty()
+        {
+            // Its length has been sent, and a client would take errors among its items for data.
+            tracing::error!("closed a connection amid a reply that could not be made: {error:?}");
+            self.writer.shutdown().await?;
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         if self.start < self.buffer.len() {
             let count = self.writer.write(&self.buffer[self.start..]).await?;
             if count == 0 {
@@ -193,7 +200,8 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         self.writer.shutdown().await
     }
 
-    fn encode_queued(&mut self) {
+    /// Fails at a page that cannot be made, and stays there.
+    fn encode_queued(&mut self) -> Result<(), Reply> {
         while self.released_count() > 0
             && let Some(Queued { pieces, protocol, footprint_bytes, access }) = self.queue.front_mut()
             && self.buffer.len() < WRITE_BYTES
@@ -213,11 +221,16 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                     listing.put_header(*protocol, &mut self.buffer);
                     pieces.push(Piece::Pages(listing));
                 }
-                Some(Piece::Pages(mut listing)) => {
-                    if let Some(items) = listing.next_page(*protocol) {
-                        pieces.extend([Piece::Pages(listing), Piece::Items(items.into_iter())]);
+                Some(Piece::Pages(mut listing)) => match listing.next_page(*protocol) {
+                    Ok(None) => {}
+                    Ok(Some(items)) => {
+                        pieces.extend([Piece::Pages(listing), Piece::Items(items.into_iter())])
                     }
-                }
+                    Err(error) => {
+                        pieces.push(Piece::Pages(listing));
+                        return Err(error);
+                    }
+                },
                 Some(Piece::Reply(Reply::Pairs(items) | Reply::Sections(items))) => {
                     put_map_header(&mut self.buffer, items.len() / 2, *protocol);
                     pieces.push(Piece::Items(items.into_iter()));
@@ -242,6 +255,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
                 self.queue.pop_front();
             }
         }
+        Ok(())
     }
 }
 
@@ -310,4 +324,30 @@ fn a_listing_is_made_only_as_fast_as_it_is_written() {
         reply.encode(protocol, &mut expected);
         assert!(output.writer == expected);
     }
+}
+
+#[test]
+fn a_page_that_cannot_be_made_ends_the_output_and_puts_no_error_among_the_items() {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+
+    use crate::resp::reply::Form;
+
+    let pages = |places: std::ops::Range<u64>| match places.end {
+        ..20_000 => Ok(places.map(|_| Reply::Integer(7)).collect()),
+        _ => Err(client::Error::Corrupt.into()),
+    };
+    let reply = Listing::reply(Form::Array, 30_000, 3 << 20, Arc::new(pages));
+    assert_eq!(reply.rehearse(), Err(client::Error::Corrupt.into()));
+    let mut output = Output::new(Vec::new());
+    output.push(Reply::OK, Protocol::Resp2, Access::Write, true);
+    output.push(reply, Protocol::Resp2, Access::Read, true);
+    output.push(Reply::OK, Protocol::Resp2, Access::Write, true);
+    output.release();
+    while output.is_pending() {
+        output.write().now_or_never().unwrap();
+    }
+    let items = output.writer.strip_prefix(b"+OK\r\n*30000\r\n").expect("what came before it is delivered");
+    assert!(output.is_broken && items.chunks(4).all(|item| item == b":7\r\n"));
 }

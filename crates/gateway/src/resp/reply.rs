@@ -111,6 +111,15 @@ impl Reply {
         }
     }
 
+    /// Fails if a [`Listing`] in this reply of one command could not be sent whole.
+    pub fn rehearse(&self) -> Result<(), Reply> {
+        match self {
+            Reply::Listing(listing) => listing.rehearse(),
+            Reply::Sections(items) => items.iter().try_for_each(Reply::rehearse),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether an error in its place would save no memory to speak of.
     pub fn is_small(&self) -> bool {
         self.footprint_bytes() <= 1 << 10

@@ -27,11 +27,6 @@ impl Form {
             Form::Couples => Reply::Couples(items),
         }
     }
-
-    /// The items that one element has.
-    fn width(self) -> usize {
-        if matches!(self, Form::Pairs | Form::Couples) { 2 } else { 1 }
-    }
 }
 
 /// Gives the items of the elements with some places.
@@ -65,15 +60,27 @@ impl Listing {
         }
     }
 
-    /// What follows the header, or the last page. The length has been sent, so each item of a damaged page is the error.
-    pub fn next_page(&mut self, protocol: Protocol) -> Option<Vec<Reply>> {
+    /// What follows the header, or the last page. After a failure it is where it was.
+    pub fn next_page(&mut self, protocol: Protocol) -> Result<Option<Vec<Reply>>, Reply> {
         let len = 1 + PAGE_BYTES * self.left.end / self.footprint_bytes as u64;
-        let places =
-            Some(self.left.start..self.left.end.min(self.left.start + len)).filter(|it| !it.is_empty())?;
+        let places = self.left.start..self.left.end.min(self.left.start + len);
+        if places.is_empty() {
+            return Ok(None);
+        }
+        let items = (self.pages)(places.clone())?;
         self.left.start = places.end;
-        let count = (places.end - places.start) as usize * self.form.width();
-        let items = (self.pages)(places).unwrap_or_else(|error| vec![error; count]);
-        Some(if (self.form, protocol) == (Form::Couples, Protocol::Resp3) { in_twos(items) } else { items })
+        Ok(Some(if (self.form, protocol) == (Form::Couples, Protocol::Resp3) {
+            in_twos(items)
+        } else {
+            items
+        }))
+    }
+
+    /// Makes each page once, and keeps none.
+    pub(super) fn rehearse(&self) -> Result<(), Reply> {
+        let mut rest = self.clone();
+        while rest.next_page(Protocol::Resp2)?.is_some() {}
+        Ok(())
     }
 }
 

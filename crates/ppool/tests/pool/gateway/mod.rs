@@ -16,6 +16,7 @@ mod given_up;
 mod guesses;
 mod helper_processes;
 mod hostile;
+mod long_replies;
 mod memory;
 mod operators;
 mod order;
