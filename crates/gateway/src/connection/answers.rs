@@ -6,11 +6,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::Connection;
 use super::feed::Feed;
 use crate::cluster::CLUSTER_DOWN;
-use crate::commands::tracking;
+use crate::commands::{name_at, tracking};
 use crate::resp::reply::{Cause, Reply};
 use crate::stats::activity::{Finished, Label};
 use crate::store::session::{Muting, Session};
 use crate::store::{Access, Store};
+use crate::users::UNREADABLE;
 
 pub struct Turn {
     /// Its command was the only one in the pipeline.
@@ -44,8 +45,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let Store { worker, turn_wrote, .. } = &self.session.store;
         let (is_memory_ample, turn_wrote) = (worker.budget.is_ample(), turn_wrote.get());
         let had_written = self.intake.may_pipeline_have_written();
-        self.intake.has_written |= turn_wrote && !replies.iter().all(Reply::is_unavailable);
-        // If all of the pipeline is sent again, nothing is applied twice.
+        let has_changed_nothing =
+            |reply: &Reply| reply.is_unavailable() || (turn.may_block && *reply == Reply::NilArray);
+        self.intake.has_written |= turn_wrote && !replies.iter().all(has_changed_nothing);
+        self.intake.has_ever_written |=
+            self.intake.has_written || (turn_wrote && self.pipeline.has_run_ahead());
+        // As far as can be told, nothing is applied twice if all of the pipeline is sent again.
         let may_be_sent_again = !had_written && !self.intake.has_written && !self.pipeline.has_run_ahead();
         let is_alone = turn.is_last
             && self.intake.backlog.is_empty()
@@ -63,7 +68,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 if self.must_close_at(&reply, may_be_sent_again, &turn) {
                     (has_ended, self.session.quitting) = (true, true);
                     continue;
-                } else if may_be_sent_again && self.says_loading(&reply, &turn) {
+                } else if may_be_sent_again && self.says_loading(&reply, &done.label, &turn) {
                     // It sends all again, so nothing behind this may run.
                     (has_ended, self.session.quitting, reply) = (true, true, reply.as_loading());
                 } else if is_alone && access == Access::Read {
@@ -90,10 +95,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         is_blocked_at_stop || (may_be_muted && is_failure)
     }
 
-    fn says_loading(&self, error: &Reply, turn: &Turn) -> bool {
+    fn says_loading(&self, error: &Reply, label: &Label, turn: &Turn) -> bool {
         // To have too many calls in flight is no outage, even just after one.
-        if !error.is_unavailable() || *error == client::Error::Busy.into() {
+        if !error.is_unavailable() || *error == client::Error::Busy.into() || !self.intake.may_be_ended() {
             return false;
+        } else if *error == UNREADABLE && matches!(name_at(label.command), Some("auth" | "hello")) {
+            return self.intake.habits.needs_loading_at_login();
         }
         let worker = &self.session.store.worker;
         let is_in_outage = worker.keys_out_at.get().is_some_and(|at| at + 2 * worker.tick >= turn.began_at);

@@ -32,6 +32,8 @@ const PACE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// What a slow client needs to read one refusal, and the time that is kept for those anyway.
 const REFUSAL_TIME: Duration = Duration::from_micros(5);
 const REFUSALS_TIME_KEPT: Duration = Duration::from_millis(500);
+/// A call that begins at the last moment gets this share of the time that it may have waited.
+const LAST_CALL_SHARE: u32 = 4;
 /// A client is taken to have sent all of a pipeline once nothing has come for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(500);
 /// redis-py sends a pipeline of up to this much in one piece.
@@ -71,6 +73,7 @@ pub struct Intake<R> {
     pub lulls: [Lull; 2],
     /// Since the last lull.
     pub has_written: bool,
+    pub has_ever_written: bool,
     pub habits: Habits,
     /// When its bytes were read, and the commands of the backlog.
     byte_arrivals: Arrivals,
@@ -106,6 +109,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             latecomers: None,
             lulls: [Lull { since: now, until: now, ..Lull::default() }; 2],
             has_written: false,
+            has_ever_written: false,
             habits: Habits::new(shared.is_patient, shared.cluster.is_some(), store.worker.timeout),
             byte_arrivals: Arrivals::default(),
             backlog_arrivals: Arrivals::default(),
@@ -223,6 +227,12 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.may_pipeline_have_written() || (follows_write && received_bytes == self.input.received_bytes)
     }
 
+    /// Whether the gateway may end the connection of its own accord. Any lull may lie amid a pipeline whose rest is late, and
+    /// its client would then send all of that again.
+    pub fn may_be_ended(&self) -> bool {
+        !self.has_ever_written || !self.habits.may_repeat_answered()
+    }
+
     /// A short lull may lie between two pieces of one pipeline, if those would not have fitted in one.
     pub fn may_pipeline_have_written(&self) -> bool {
         let [earlier, last] = self.lulls;
@@ -231,12 +241,15 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         self.has_written || (last.follows_write && may_go_on)
     }
 
-    /// When a command that `came_at` must have had its turn, lest its client send again what has been applied. The time in
-    /// which the client itself takes no replies does not count.
-    pub fn turn_due_at(&self, came_at: Time) -> Option<Time> {
+    /// When a command that `came_at` must have had its turn, lest its client send again what has been applied, or what it
+    /// `will_write`. The time in which the client itself takes no replies does not count.
+    pub fn turn_due_at(&self, came_at: Time, will_write: impl FnOnce() -> bool) -> Option<Time> {
         // One that has closed has either given up, or sends nothing again.
-        let may_send_again = !self.input.is_closed && self.may_pipeline_have_written();
-        let wait_max = self.habits.reply_wait_max().filter(|_| may_send_again)?;
+        let wait_max = self.habits.reply_wait_max().filter(|_| !self.input.is_closed)?;
+        let is_old = self.worker.recently() >= came_at + wait_max / LAST_CALL_SHARE;
+        if !(self.may_pipeline_have_written() || (is_old && will_write())) {
+            return None;
+        }
         // While more comes, the client has not begun to wait, and may yet turn out to be `redis-cli --pipe`.
         let has_all = self.worker.recently() >= self.heard_at + QUIET_TIME;
         let refusals_time =
@@ -245,6 +258,17 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             came_at.max(self.stalled_at)
                 + wait_max.saturating_sub(refusals_time.saturating_sub(REFUSALS_TIME_KEPT)),
         )
+    }
+
+    /// When the calls of a turn must end, which begins `now` and was `due_at` the latest. A box that fails must not keep the client
+    /// waiting until it sends all again.
+    pub fn calls_end_at(&self, now: Time, came_at: Time, due_at: Option<Time>) -> Option<Time> {
+        let has_written = self.may_pipeline_have_written();
+        let Some((due_at, wait_max)) = due_at.zip(self.habits.reply_wait_max()) else {
+            return self.habits.call_time_max().filter(|_| has_written).map(|limit| now + limit);
+        };
+        let ends_at = due_at + wait_max / LAST_CALL_SHARE;
+        Some(if has_written { ends_at } else { ends_at.max(came_at + self.worker.timeout) })
     }
 
     /// About how long ago the commands since the last lull began to come.

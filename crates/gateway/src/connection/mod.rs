@@ -253,9 +253,25 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         has_more_than_a_step
     }
 
+    /// Since when the first command has waited, other than behind a blocked one.
+    fn waiting_since(&self) -> Option<Time> {
+        Some(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
+    }
+
     fn turn_due_at(&self) -> Option<Time> {
-        self.intake
-            .turn_due_at(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
+        self.intake.turn_due_at(self.waiting_since()?, || self.pipeline.will_write())
+    }
+
+    /// Ends the turn's work in time for a client that would send its pipeline again.
+    fn limit_turn(&self) {
+        let (store, due_at) = (&self.session.store, self.turn_due_at());
+        let walk_until = self.intake.habits.silence_max().map(|limit| self.now + limit).or(due_at);
+        store.walk_until.set(walk_until.filter(|_| self.intake.may_pipeline_have_written()));
+        store.calls_until.set(self.intake.calls_end_at(
+            self.now,
+            self.waiting_since().unwrap_or(self.now),
+            due_at,
+        ));
     }
 
     fn refuse_rest_if_late(&mut self) {
@@ -291,9 +307,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.session.store.task.is_busy.set(true);
         let was_overdue = self.pipeline.overdue_since();
         self.session.store.begin_turn(self.now, std::mem::take(&mut self.admission.waited), was_overdue);
-        let silence_max =
-            self.intake.habits.silence_max().filter(|_| self.intake.may_pipeline_have_written());
-        self.session.store.walk_until.set(silence_max.map(|limit| self.now + limit).or(self.turn_due_at()));
+        self.limit_turn();
         let is_last = self.pipeline.has_one_command();
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let (worker, task) = (self.session.store.worker.clone(), self.session.store.task.clone());

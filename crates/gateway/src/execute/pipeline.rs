@@ -177,6 +177,11 @@ impl Pipeline {
         self.arrivals.front().is_some_and(|first| first.writes.is_some())
     }
 
+    /// Whether a write waits that would not be refused as overdue.
+    pub fn will_write(&self) -> bool {
+        self.overdue_count == 0 && self.arrivals.iter().any(|arrival| arrival.writes == Some(true))
+    }
+
     /// Whether the first command may wait for other clients.
     pub fn may_next_block(&self) -> bool {
         let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());

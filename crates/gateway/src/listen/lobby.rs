@@ -168,7 +168,11 @@ impl Lobby {
         if credentials.user != DEFAULT
             && tokio::time::timeout(self.timeout, users.roll.read_anew()).await.is_err()
         {
-            return Verdict::Refuse(UNREADABLE);
+            // It may be redis-py, which names itself only after its login. Celery's worker outlasts no other error of that.
+            return match self.shared.cluster {
+                None => Verdict::Close(UNREADABLE.as_loading()),
+                Some(_) => Verdict::Refuse(UNREADABLE),
+            };
         } else if guesses.check(peer.ip(), || credentials.are_right(users)).await {
             return Verdict::Admit;
         }

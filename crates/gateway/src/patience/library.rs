@@ -16,6 +16,8 @@ const REDIS_PY_SILENCE_MAX: Duration = Duration::from_secs(3);
 const RUBY_SILENCE_MAX: Duration = Duration::from_millis(600);
 /// `redis-cli --pipe` ends with an ECHO of so many random bytes.
 const PIPE_MARK_BYTES: usize = 20;
+/// Of the prefix that Celery can be given for all its keys. Each command of redis-py is searched so far.
+const PREFIX_BYTES_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Library {
@@ -64,6 +66,8 @@ pub struct Habits {
     pub is_watching: bool,
     /// A CLIENT REPLY has come since every command was last answered.
     pub changes_replies: bool,
+    /// It has sent a command that only Celery's transport sends.
+    is_celery: bool,
     /// Its last command takes a cursor.
     is_scanning: bool,
     is_in_cluster: bool,
@@ -80,6 +84,7 @@ impl Habits {
             has_ended_pipe: false,
             is_watching: false,
             changes_replies: false,
+            is_celery: false,
             is_scanning: false,
             is_in_cluster,
             timeout,
@@ -94,6 +99,7 @@ impl Habits {
         self.is_watching =
             is(&words[0], "watch") || (self.is_watching && !is_any(&["exec", "discard", "unwatch", "reset"]));
         self.has_ended_pipe = self.library == Library::Unnamed && ends_pipe(words);
+        self.is_celery = self.is_celery || (self.library == Library::RedisPy && is_of_celery(words));
         match words {
             [client, setinfo, attribute, name]
                 if is(client, "client") && is(setinfo, "setinfo") && is(attribute, "lib-name") =>
@@ -123,7 +129,7 @@ impl Habits {
     /// How long a command may wait for its turn in a pipeline that has written.
     pub fn reply_wait_max(&self) -> Option<Duration> {
         let limit =
-            if self.library == Library::GoRedis { REPLY_WAIT_MAX } else { REPLY_WAIT_MAX.max(self.timeout) };
+            if self.library == Library::GoRedis { REPLY_WAIT_MAX.min(self.timeout) } else { self.timeout };
         self.times_all_replies().then_some(limit)
     }
 
@@ -134,6 +140,16 @@ impl Habits {
             Library::Ruby => Some(RUBY_SILENCE_MAX),
             _ => None,
         }
+    }
+
+    /// The same for one call. Whoever has asked for patience, or has raised the gateway's timeout, waits for a whole one.
+    pub fn call_time_max(&self) -> Option<Duration> {
+        self.silence_max().filter(|_| self.timeout <= REPLY_WAIT_MAX && !self.asks_for_patience)
+    }
+
+    /// Whether a lost connection can make it send a command again whose reply it has been sent.
+    pub fn may_repeat_answered(&self) -> bool {
+        !matches!(self.library, Library::Node | Library::Patient) && !self.is_celery
     }
 
     /// For how long a pipeline may be read slowly. The client `reads_along` if it takes replies while it sends.
@@ -159,6 +175,11 @@ impl Habits {
     pub fn needs_loading_in_outage(&self) -> bool {
         self.library == Library::RedisPy && !self.is_in_cluster
     }
+
+    /// redis-py logs in before it names itself.
+    pub fn needs_loading_at_login(&self) -> bool {
+        matches!(self.library, Library::RedisPy | Library::Unnamed) && !self.is_in_cluster
+    }
 }
 
 /// What phpredis needs if its only command is refused. It gives no name, so all such clients get this.
@@ -172,6 +193,23 @@ impl Habits {
     /// Its cluster client shows any error but `CLUSTERDOWN` as an absent key.
     pub fn needs_cluster_down(&self) -> bool {
         self.library == Library::Unnamed && self.is_in_cluster
+    }
+}
+
+/// Celery's transport, kombu, names only redis-py, whose retries it leaves off. It is known by its keys: those of its bindings and
+/// of its unacknowledged tasks, and in a pop a queue that is followed by its numbered priorities.
+fn is_of_celery(words: &[Bytes]) -> bool {
+    const BINDING: &[u8] = b"_kombu.binding.";
+    match words {
+        [name, queues @ .., _, last, _] if name.eq_ignore_ascii_case(b"brpop") => {
+            last.last().is_some_and(u8::is_ascii_digit) && queues.iter().any(|queue| last.starts_with(queue))
+        }
+        [_, key, ..] => {
+            key.ends_with(b"unacked_index")
+                || key.ends_with(b"unacked_mutex")
+                || key.windows(BINDING.len()).take(PREFIX_BYTES_MAX).any(|part| part == BINDING)
+        }
+        _ => false,
     }
 }
 

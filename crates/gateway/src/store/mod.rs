@@ -165,6 +165,8 @@ pub struct Store {
     /// A walk of the index makes many calls in one turn. If it went on after this, its client would send a pipeline
     /// again of which some has been applied.
     pub walk_until: Cell<Option<Time>>,
+    /// For the same reason, no call of this turn lasts beyond this.
+    pub calls_until: Cell<Option<Time>>,
     /// How long earlier turns that failed have held up the commands that are waiting.
     lost_time: Cell<Duration>,
     /// Present while the running commands are overdue: since when they have been.
@@ -184,6 +186,7 @@ impl Store {
             turn_failed: Cell::new(false),
             turn_wrote: Cell::new(false),
             walk_until: Cell::new(None),
+            calls_until: Cell::new(None),
             lost_time: Cell::default(),
             overdue_since: Cell::new(None),
             declines: Declines::default(),
@@ -195,6 +198,7 @@ impl Store {
         self.turn_began_at.set(now);
         self.turn_failed.set(false);
         self.turn_wrote.set(false);
+        self.calls_until.set(None);
         self.overdue_since.set(overdue_since);
         self.declines.begin_turn();
     }
@@ -634,7 +638,7 @@ impl Store {
             self.caller.wait().note_advance(now);
         }
         let (server, time_left) = match self.worker.server() {
-            Some(server) if waited_since.is_none() && self.time_spent().is_zero() && !self.is_overdue() => {
+            Some(server) if waited_since.is_none() && self.has_whole_timeout() => {
                 (server, self.worker.timeout)
             }
             _ => {
@@ -669,6 +673,11 @@ impl Store {
         Ok(time_left)
     }
 
+    fn has_whole_timeout(&self) -> bool {
+        let is_cut_short = |until| until < self.worker.recently() + self.worker.timeout;
+        self.time_spent().is_zero() && !self.is_overdue() && !self.calls_until.get().is_some_and(is_cut_short)
+    }
+
     /// What each call of this turn has lost of its timeout before it begins.
     fn time_spent(&self) -> Duration {
         self.turn_waited.get() + self.declines.time_lost()
@@ -681,7 +690,7 @@ impl Store {
             // However many are overdue, all have their answer within one more timeout.
             Some(since) => (began_at + timeout / OVERDUE_READ_DIVISOR).min(since + timeout),
         };
-        deadline.saturating_sub(self.worker.now())
+        deadline.min(self.calls_until.get().unwrap_or(Time::MAX)).saturating_sub(self.worker.now())
     }
 
     /// Waits for `event` as part of a call that began at `began_at`.

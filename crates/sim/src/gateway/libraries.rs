@@ -100,7 +100,8 @@ fn in_an_outage_redis_py_is_told_loading_if_it_may_send_all_again() {
         ("redis-py", "INCR k, INCR other, PING", "-LOADING"),
         ("ioredis", "INCR k, PING", "-UNAVAILABLE +PONG"),
     ] {
-        play(async move |scene, mut client| {
+        play(async move |scene, _| {
+            let mut client = scene.dial();
             client.pipeline(&[format!("CLIENT SETINFO LIB-NAME {name}")]).await;
             scene.freeze_boxes();
             scene.pool.world.sleep(ms(1000)).await;
