@@ -16,9 +16,6 @@ use crate::store::session::Session;
 use crate::users::catalogue::Category;
 use crate::users::{Context, Deed, Denial, Denials, Reason, Use, User, catalogue};
 
-const DATABASE_IN_DOUBT: Reply =
-    Reply::unavailable("a SELECT before this command was refused; nothing was changed, send both again");
-
 /// Whose script it is, and where it begins.
 pub struct Scope {
     pub database: Database,
@@ -36,9 +33,6 @@ pub fn admit(
     database: Database,
     context: impl Fn() -> Context,
 ) -> Result<Request, Reply> {
-    if session.doubts_database && request.uses_database() {
-        return Err(DATABASE_IN_DOUBT);
-    }
     databases::place(&mut request, database);
     if let Some(state) = &session.tracking {
         tracking::mark(state, &mut request, || context() == Context::Transaction);
@@ -201,12 +195,6 @@ fn uses(request: &Request) -> [Use; 2] {
         _ if name == "bitop" || name.ends_with("store") => [Use::WRITE, Use::READ],
         _ if request.writes() == Some(true) => [Use::WRITE; 2],
         _ => [Use::READ; 2],
-    }
-}
-
-impl Request {
-    fn uses_database(&self) -> bool {
-        matches!(self.command.action, Action::Keyed { .. } | Action::Watch | Action::Keyspace(_))
     }
 }
 

@@ -240,8 +240,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 }
                 None => &TOO_FAR_AHEAD,
             };
-            self.session.doubts_database |= refused.would_leave(self.session.database());
-            self.pipeline.push_refused(refused, error, self.now);
+            self.session.note_refused(self.pipeline.push_refused(refused, error, self.now));
             if !self.intake.backlog.is_refusing() {
                 self.refusal = None;
             }
@@ -358,8 +357,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.admission.leave();
         let reading = self.pipeline.is_empty() && !self.intake.input.is_closed;
         let is_lull = self.pipeline.is_empty() && self.intake.input.is_between_requests();
-        if is_lull && self.session.doubts_database && !self.session.quitting {
-            // A client that goes on regardless selects its database again on a new connection.
+        let is_held_up = !self.session.refused_switches.is_empty() && !self.session.quitting;
+        if is_lull && is_held_up && self.intake.may_be_ended() {
+            // A client that goes on regardless sets all that again on a new connection.
             self.session.quitting = true;
             return Ok(());
         } else if is_lull {

@@ -32,6 +32,9 @@ pub async fn run(
     if session.is_subscriber() {
         pubsub::check_allowed_to_subscriber(name)?;
     }
+    if let Err(error) = session.refused_switches.check(&request, transaction.switches()) {
+        return Err(if name == "watch" { transaction.refuse_watch(error) } else { transaction.spoil(error) });
+    }
     let answer = match request.command.action {
         Action::Multi => transaction.begin(),
         Action::Exec => Box::pin(transaction.exec(session)).await,
@@ -74,8 +77,11 @@ pub async fn run(
                 let worker = &session.store.worker;
                 worker.host.timeout(worker.timeout, worker.shared.mesh.until_sure(&*worker.host)).await;
             }
-            local::prepare(session, name, &request.words).await?;
-            run(session, &request.words)
+            let answer = local::prepare(session, name, &request.words)
+                .await
+                .and_then(|()| run(session, &request.words));
+            session.note_answer(&request.words, &answer);
+            answer
         }
         Action::Keyspace(walk) => Box::pin(keyspace::walk(session, walk, &request.words)).await,
         Action::Publish => {

@@ -40,6 +40,7 @@ use crate::resp::request::is_of_skipped_watch;
 use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
 use crate::store::session::Session;
+use crate::store::switches::Switches;
 use crate::store::{Access, Store};
 use crate::users::Context;
 
@@ -289,9 +290,9 @@ impl Pipeline {
         self.waiting.push_back(Waiting::new(request));
     }
 
-    /// Nothing may be waiting, for the transaction changes at once.
-    pub fn push_refused(&mut self, refused: Refused, error: &Reply, now: Time) {
-        self.transaction.pass_over(&refused);
+    /// Nothing may be waiting, for the transaction changes at once. Returns what will not be switched.
+    pub fn push_refused(&mut self, refused: Refused, error: &Reply, now: Time) -> Switches {
+        let switches = self.transaction.pass_over(&refused);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);
             self.push(
@@ -301,6 +302,7 @@ impl Pipeline {
                 false,
             );
         }
+        switches
     }
 
     /// Refuses the large commands that wait, and a large transaction that is open. Returns whether a write was among them.
@@ -316,6 +318,7 @@ impl Pipeline {
                     Action::Keyed { .. } | Action::Local(_) | Action::Scripts | Action::Publish
                 )
                 && arrival.bytes > SMALL_REQUEST_BYTES
+                && Switches::of(&request.words).is_empty()
             {
                 refuses_write |= arrival.writes == Some(true);
                 *waiting = Waiting::new(Err(Reply::NO_MEMORY));
@@ -377,7 +380,8 @@ impl Pipeline {
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
-        let goes_to_pool = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let is_ordinary = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let goes_to_pool = is_ordinary && session.refused_switches.is_empty();
         let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
         let spare_calls = if std::mem::take(&mut self.is_cramped) || runs_alone {
             0
@@ -385,7 +389,7 @@ impl Pipeline {
             self.window.min(self.waiting.len()) - 1
         };
         self.calls_max = 1 + session.store.account.take_spare_calls(spare_calls);
-        let replies = if goes_to_pool && let count @ 1.. = self.leading_refusals() {
+        let replies = if is_ordinary && let count @ 1.. = self.leading_refusals() {
             Vec::from_iter(self.waiting.drain(..count).filter_map(|waiting| waiting.request.err()))
         } else if runs_alone && goes_to_pool && self.waiting[0].as_publish().is_some() {
             let commands = self.candidates(COMMANDS_MAX).map_while(Waiting::as_publish);

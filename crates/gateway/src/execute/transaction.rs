@@ -24,6 +24,7 @@ use crate::resp::reply::{Answer, Reply};
 use crate::resp::request::fits;
 use crate::resp::words::{footprint_bytes, parse_integer};
 use crate::store::session::Session;
+use crate::store::switches::Switches;
 use crate::store::{Access, Footprint, Store, distinct};
 use crate::users::Context;
 
@@ -35,6 +36,10 @@ const TAGS_AT_ONCE: usize = 8;
 /// The pauses between these tries come to 14 ms.
 const WITNESS_TRIES_MAX: u32 = 9;
 const WITNESS_PAUSE: Duration = Duration::from_micros(100);
+
+const FLUSH_BESIDE_WRITES: Reply = Reply::limit(
+    "FUNCTION FLUSH cannot share a transaction with writes; nothing was changed, send it by itself",
+);
 
 /// What WATCH has seen of a key.
 struct Witness {
@@ -74,11 +79,22 @@ struct Queue {
     spoiled: bool,
     /// Redis would have refused one of its commands too.
     is_faulty: bool,
+    /// So it would, as far as can be told: that may also be a command which the gateway does not know.
+    fails_in_redis: bool,
+    /// Those of all its commands, even if it has dropped them.
+    switches: Switches,
     /// Present once it has a command that [switches](crate::commands::Command::switches): the database of the next one.
     switched_to: Option<Database>,
 }
 
 impl Queue {
+    fn spoil(&mut self, error: &Reply) {
+        self.spoiled = true;
+        self.is_faulty |= error.is_wrong_arity();
+        self.fails_in_redis |= self.is_faulty;
+        self.empty();
+    }
+
     /// Drops the commands of a transaction that will not run. If it would in Redis, their scripts stay known.
     fn empty(&mut self) {
         let requests = std::mem::take(&mut self.requests);
@@ -98,6 +114,10 @@ impl Transaction {
 
     pub fn switched_to(&self) -> Option<Database> {
         self.queue.as_ref()?.switched_to
+    }
+
+    pub fn switches(&self) -> Switches {
+        self.queue.as_ref().map(|queue| queue.switches).unwrap_or_default()
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -120,9 +140,8 @@ impl Transaction {
     /// Makes an open transaction's EXEC fail, because one of its commands was refused with `error`.
     pub fn spoil(&mut self, error: Reply) -> Reply {
         if let Some(queue) = &mut self.queue {
-            queue.spoiled = true;
-            queue.is_faulty |= error.is_wrong_arity();
-            queue.empty();
+            queue.fails_in_redis |= error.cause().is_none();
+            queue.spoil(&error);
         }
         error
     }
@@ -139,14 +158,18 @@ impl Transaction {
         error.of_exec()
     }
 
-    /// Does to the transaction what `refused` commands would have done, except to let it succeed.
-    pub fn pass_over(&mut self, refused: &Refused) {
+    /// Does to the transaction what `refused` commands would have done, except to let it succeed. Returns what they
+    /// would have switched.
+    pub fn pass_over(&mut self, refused: &Refused) -> Switches {
+        let mut switches = refused.switches;
         if refused.ends_transaction {
+            switches.add(self.switches());
             *self = Transaction::default();
         }
         if refused.watches {
             self.watches.verdict = Some(Reply::NilArray);
         }
+        switches
     }
 
     /// Drops the watches, and the commands of an open transaction. The next EXEC is then refused.
@@ -166,10 +189,12 @@ impl Transaction {
                 Some(Ok(selected)) => *database = selected,
                 // The commands behind it were meant for another database.
                 Some(Err(error)) if parse_integer(&request.words[1]) > Some(0) => {
-                    return Err(self.spoil(error));
+                    queue.spoil(&error);
+                    return Err(error);
                 }
                 _ => {}
             }
+            queue.switches = queue.switches.then(Switches::of(&request.words));
         }
         queue.held_bytes += footprint_bytes(&request.words);
         queue.words += request.words.len();
@@ -181,7 +206,7 @@ impl Transaction {
             check_subcommand(request.command.name, &request.words).and_then(|()| check_supported(&request))
         };
         queue.requests.push(request);
-        checked.map(|()| Reply::Status("QUEUED")).map_err(|error| self.spoil(error))
+        checked.map(|()| Reply::Status("QUEUED")).inspect_err(|error| queue.spoil(error))
     }
 
     pub fn unwatch(&mut self) -> Answer {
@@ -215,68 +240,111 @@ impl Transaction {
     }
 
     pub async fn exec(&mut self, session: &mut Session) -> Answer {
-        let mut queue = self.queue.take().ok_or(Reply::fixed_error("ERR EXEC without MULTI"))?;
-        let Watches { witnesses, pools_left, verdict, .. } = std::mem::take(&mut self.watches);
-        let abort = Reply::fixed_error("EXECABORT Transaction discarded because of previous errors.");
-        if let Some(verdict) = queue.spoiled.then_some(abort).or(verdict) {
-            queue.empty();
-            return Err(verdict);
+        let queue = self.queue.take().ok_or(Reply::fixed_error("ERR EXEC without MULTI"))?;
+        let watches = std::mem::take(&mut self.watches);
+        let (switches, fails_in_redis, has_verdict) =
+            (queue.switches, queue.fails_in_redis, watches.verdict.is_some());
+        let answer = run(session, queue, watches).await;
+        let has_lost_race = !has_verdict && matches!(answer, Err(Reply::NilArray));
+        if answer.is_err() && !fails_in_redis && !has_lost_race {
+            session.note_refused(switches);
         }
-        if session.login.is_some() {
-            check_again(session, &mut queue.requests)?;
-        }
-        if queue.requests.iter().any(Request::is_function) {
-            functions::bind(&Box::pin(functions::current(session)).await, queue.requests.iter_mut());
-        }
-        let (store, mut requests, mut cache) = (&session.store, queue.requests, CacheDraft::default());
-        let began_at = store.worker.now();
-        let bound = bind_scripts(store, &mut requests, &mut cache, began_at).await;
-        let requests: Arc<[Request]> = requests.into();
-        let outcome = async {
-            let on_scripts = bound?;
-            let waited_since = (!on_scripts.is_empty()).then_some(began_at);
-            Ok((
-                on_scripts.into_iter(),
-                update(store, &requests, witnesses, pools_left, waited_since).await?.into_iter(),
-            ))
-        };
-        let outcome = outcome.await;
-        match &outcome {
-            Ok(_) => cache.commit(),
-            Err(Reply::NilArray) => {}
-            Err(_) => keep_scripts(&requests, cache),
-        }
-        let (mut replies_on_scripts, mut replies_on_keys) = outcome?;
-        let mut replies = Vec::with_capacity(requests.len());
-        // The replies that an eviction takes back at once.
-        let mut large_places = Vec::new();
-        for request in requests.iter() {
-            let reply = match request.command.action {
-                _ if request.runs_on_draft() => replies_on_keys.next().expect("each has a reply"),
-                Action::Scripts => replies_on_scripts.next().expect("each has a reply"),
-                Action::Functions => Reply::of(Box::pin(functions::run(session, &request.words)).await),
-                // It neither sees nor changes keys, so nobody can tell that it runs afterwards.
-                Action::Local(run) => {
-                    session.store.yield_if_due().await;
-                    let checked = local::prepare(session, request.command.name, &request.words).await;
-                    let reply = Reply::of(checked.and_then(|()| run(session, &request.words)));
-                    if reply.is_small() {
-                        reply
-                    } else if session.store.charge(reply.footprint_bytes()).is_ok() {
-                        large_places.push(replies.len());
-                        reply
-                    } else {
-                        large_places.drain(..).for_each(|place| replies[place] = Reply::DROPPED);
-                        Reply::DROPPED
-                    }
-                }
-                // Only UNWATCH is left, and EXEC has done its work.
-                _ => Reply::OK,
-            };
-            replies.push(reply);
-        }
-        Ok(Reply::Array(replies))
+        answer
     }
+}
+
+async fn run(session: &mut Session, mut queue: Queue, watches: Watches) -> Answer {
+    let Watches { witnesses, pools_left, verdict, .. } = watches;
+    let abort = Reply::fixed_error("EXECABORT Transaction discarded because of previous errors.");
+    if let Some(verdict) = queue.spoiled.then_some(abort).or(verdict) {
+        queue.empty();
+        return Err(verdict);
+    }
+    if session.login.is_some() {
+        check_again(session, &mut queue.requests)?;
+    }
+    let mut verdicts =
+        prepare_others(session, &queue.requests).await.inspect_err(|_| queue.empty())?.into_iter();
+    if queue.requests.iter().any(Request::is_function) {
+        functions::bind(&Box::pin(functions::current(session)).await, queue.requests.iter_mut());
+    }
+    let (store, mut requests, mut cache) = (&session.store, queue.requests, CacheDraft::default());
+    let began_at = store.worker.now();
+    let bound = bind_scripts(store, &mut requests, &mut cache, began_at).await;
+    let requests: Arc<[Request]> = requests.into();
+    let outcome = async {
+        let on_scripts = bound?;
+        let waited_since = (!on_scripts.is_empty()).then_some(began_at);
+        Ok((
+            on_scripts.into_iter(),
+            update(store, &requests, witnesses, pools_left, waited_since).await?.into_iter(),
+        ))
+    };
+    let outcome = outcome.await;
+    match &outcome {
+        Ok(_) => cache.commit(),
+        Err(Reply::NilArray) => {}
+        Err(_) => keep_scripts(&requests, cache),
+    }
+    let (mut replies_on_scripts, mut replies_on_keys) = outcome?;
+    let mut replies = Vec::with_capacity(requests.len());
+    // The replies that an eviction takes back at once.
+    let mut large_places = Vec::new();
+    for request in requests.iter() {
+        let reply = match request.command.action {
+            _ if request.runs_on_draft() => replies_on_keys.next().expect("each has a reply"),
+            Action::Scripts => replies_on_scripts.next().expect("each has a reply"),
+            Action::Functions => Reply::of(Box::pin(functions::run(session, &request.words)).await),
+            // It neither sees nor changes keys, so nobody can tell that it runs afterwards.
+            Action::Local(run) => {
+                session.store.yield_if_due().await;
+                let answer =
+                    verdicts.next().expect("each has one").and_then(|()| run(session, &request.words));
+                session.note_answer(&request.words, &answer);
+                let reply = Reply::of(answer);
+                if reply.is_small() {
+                    reply
+                } else if session.store.charge(reply.footprint_bytes()).is_ok() {
+                    large_places.push(replies.len());
+                    reply
+                } else {
+                    large_places.drain(..).for_each(|place| replies[place] = Reply::DROPPED);
+                    Reply::DROPPED
+                }
+            }
+            // Only UNWATCH is left, and EXEC has done its work.
+            _ => Reply::OK,
+        };
+        replies.push(reply);
+    }
+    Ok(Reply::Array(replies))
+}
+
+/// The commands that name no keys run after the commit. So whatever the gateway may refuse of them comes here, before it.
+/// Returns what [`local::prepare`] has said of each local one.
+async fn prepare_others(
+    session: &mut Session,
+    requests: &[Request],
+) -> Result<Vec<Result<(), Reply>>, Reply> {
+    let mut verdicts = Vec::new();
+    for Request { command, words, .. } in requests {
+        match command.action {
+            Action::Local(_) => match local::prepare(session, command.name, words).await {
+                Err(error) if error.cause().is_some() => return Err(error),
+                verdict => verdicts.push(verdict),
+            },
+            Action::Functions if words[1].eq_ignore_ascii_case(b"list") => {
+                _ = Box::pin(functions::current(session)).await?
+            }
+            Action::Functions
+                if words[1].eq_ignore_ascii_case(b"flush") && needs_of(requests).access == Access::Write =>
+            {
+                return Err(FLUSH_BESIDE_WRITES);
+            }
+            _ => {}
+        }
+    }
+    Ok(verdicts)
 }
 
 /// The user's rights may have changed since the commands were queued. Redis would go on past one that is denied by now, and so

@@ -10,12 +10,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use client::Database;
 
 use crate::lua::script_cache::keep_source;
 use crate::resp::reply::{Reply, SentReply};
 use crate::resp::request::is_of_skipped_watch;
-use crate::resp::words::{lowercase, parse_integer};
+use crate::resp::words::lowercase;
+use crate::store::switches::Switches;
 
 const CHUNK_BYTES: usize = 16 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -51,21 +51,18 @@ pub struct Refused {
     pub watches: bool,
     /// The place of a MULTI that none of them ends. It alone is run, or the commands after it would run outside it.
     pub multi_at: Option<u64>,
-    /// A bit for each database that one of them would have selected.
-    pub selections: u16,
+    pub switches: Switches,
 }
 
 impl Refused {
-    /// Of its words, only the first three matter.
+    /// Of its words, only the first [`Switches::WORDS_MAX`] matter.
     pub fn add(&mut self, sent: Result<&[Bytes], &Reply>) {
-        sent.into_iter().for_each(keep_source);
+        if let Ok(words) = sent {
+            keep_source(words);
+            self.switches.add(Switches::of(words));
+        }
         match sent.map(|words| lowercase(&words[0])).as_deref() {
             Ok(b"exec" | b"discard") => self.end_transaction(),
-            Ok(b"select") => {
-                let database = sent.ok().and_then(|words| Database::new(parse_integer(words.get(1)?)?));
-                self.selections |= database.map_or(0, |database| 1 << database.number());
-            }
-            Ok(b"reset") => self.selections |= 1,
             Ok(b"watch") => self.watches = true,
             Err(&error) if is_of_skipped_watch(error) => self.watches = true,
             Ok(b"multi") => self.multi_at = self.multi_at.or(Some(self.count)),
@@ -78,17 +75,12 @@ impl Refused {
         (self.ends_transaction, self.watches, self.multi_at) = (true, false, None);
     }
 
-    /// Whether the commands behind them were meant for another database than this one.
-    pub fn would_leave(&self, database: Database) -> bool {
-        self.selections & !(1 << database.number()) != 0
-    }
-
     /// Adds those that come right after these.
     pub fn extend(&mut self, later: Refused) {
         if later.ends_transaction {
             self.end_transaction();
         }
-        self.selections |= later.selections;
+        self.switches.add(later.switches);
         self.watches |= later.watches;
         self.multi_at = self.multi_at.or(later.multi_at.map(|place| self.count + place));
         self.count += later.count;
@@ -156,7 +148,7 @@ impl Backlog {
 
     /// Refuses all its commands, behind `earlier` ones.
     pub fn refuse_all(&mut self, mut earlier: Refused) {
-        while let Some((sent, _)) = self.pop_words(3) {
+        while let Some((sent, _)) = self.pop_words(Switches::WORDS_MAX) {
             earlier.add(sent.as_deref());
         }
         earlier.extend(std::mem::take(&mut self.refused));

@@ -132,7 +132,10 @@ impl Parser {
 
     /// Drops a request that is not complete yet, and skips the rest of it. Returns whether there was one.
     pub fn abandon(&mut self) -> bool {
-        let Some(name) = self.words.first() else { return false };
+        // Nothing would tell the commands behind a login that it had been skipped.
+        let is_login =
+            |name: &&Bytes| name.eq_ignore_ascii_case(b"auth") || name.eq_ignore_ascii_case(b"hello");
+        let Some(name) = self.words.first().filter(|name| !is_login(name)) else { return false };
         let error = if name.eq_ignore_ascii_case(b"watch") { WATCH_ABANDONED } else { Reply::NO_MEMORY };
         let (words_left, skipped_as) = (self.words_left, Some(Parsed::TooLarge(error)));
         *self = Parser { words_left, skipped_as, ..Parser::default() };

@@ -15,6 +15,7 @@
 mod joint;
 pub(crate) mod quick_gets;
 pub(crate) mod session;
+pub(crate) mod switches;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

@@ -10,11 +10,12 @@ use client::Database;
 use crate::cluster::KnownMap;
 use crate::pubsub::mesh::{Mailbox, Subscription};
 use crate::pubsub::message::Kind;
-use crate::resp::reply::Protocol;
+use crate::resp::reply::{Answer, Protocol};
 use crate::setting::Hold;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
+use crate::store::switches::Switches;
 use crate::tracker::Stale;
 use crate::users::{DEFAULT, Login};
 
@@ -63,8 +64,8 @@ pub struct Session {
     /// Present unless its user is `default`.
     pub login: Option<Login>,
     database: Database,
-    /// A SELECT was refused for lack of time or room. The commands behind it were meant for another database.
-    pub doubts_database: bool,
+    /// What the gateway has refused, and no command has set since.
+    pub refused_switches: Switches,
     /// Present once it has used a function.
     pub functions: Option<Hold>,
     pub tracking: Option<Box<Tracking>>,
@@ -88,7 +89,7 @@ impl Session {
             is_from_lobby: store.worker.shared.users.passwords.is_some(),
             login: None,
             database: Database::FIRST,
-            doubts_database: false,
+            refused_switches: Switches::default(),
             functions: None,
             tracking: None,
             store,
@@ -114,7 +115,7 @@ impl Session {
     pub fn is_plain(&self) -> bool {
         self.login.is_none()
             && self.database == Database::FIRST
-            && !self.doubts_database
+            && self.refused_switches.is_empty()
             && self.tracking.is_none()
     }
 
@@ -123,8 +124,22 @@ impl Session {
     }
 
     pub fn select(&mut self, database: Database) {
-        (self.database, self.doubts_database) = (database, false);
+        self.database = database;
         self.client().database.store(database.number(), Relaxed);
+    }
+
+    /// The gateway has refused commands that Redis would have carried out.
+    pub fn note_refused(&mut self, switches: Switches) {
+        self.refused_switches.add(switches.leaving(self.database));
+    }
+
+    /// Comes after any command that may have switched something.
+    pub fn note_answer(&mut self, words: &[Bytes], answer: &Answer) {
+        match answer {
+            Ok(_) => self.refused_switches = self.refused_switches.without(Switches::of(words)),
+            Err(error) if error.cause().is_some() => self.note_refused(Switches::of(words)),
+            Err(_) => {}
+        }
     }
 
     pub fn log_in(&mut self, login: Option<Login>) {
@@ -180,7 +195,7 @@ impl Session {
         self.select(Database::FIRST);
         self.authenticated = self.shared().users.passwords.is_none();
         self.client().set_name(Bytes::new());
-        self.protocol = Protocol::default();
+        (self.protocol, self.refused_switches) = Default::default();
         (self.subscription, self.tracking, self.muting) = (None, None, Muting::Nothing);
     }
 }

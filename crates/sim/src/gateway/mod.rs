@@ -24,6 +24,7 @@ mod script_batches;
 mod slow_scripts;
 mod snapshots;
 mod socket;
+mod switches;
 mod times;
 mod write_batches;
 

@@ -248,10 +248,26 @@ fn a_gateway_that_cannot_read_the_users_serves_none_of_them() {
         carts.call("AUTH carts secret") == "+OK"
     });
 
+    let mut writer = Wire::connect(&address);
+    writer.expect("AUTH sesame => +OK");
+    eventually("it has written", || writer.call("SET k v") == "+OK");
+
     ["box0", "box1"].iter().for_each(|name| pool.freeze(name));
     let refusal = "-UNAVAILABLE this gateway cannot read the pool's users; nothing was changed, try again";
     eventually("its lease has ended", || carts.call("ECHO x") == refusal);
-    Wire::connect(&address).expect(&format!("AUTH carts secret => {refusal} \n PING => -NOAUTH ..."));
+    // redis-py logs in before it names itself, and Celery's worker outlasts no other error.
+    let loading = refusal.replace("-UNAVAILABLE", "-LOADING UNAVAILABLE");
+    let (mut stranger, mut member) = (Wire::connect(&address), Wire::connect(&address));
+    member.expect("AUTH sesame => +OK");
+    for client in [&mut stranger, &mut member] {
+        assert_eq!(client.call("AUTH carts secret"), loading);
+        assert!(client.is_closed());
+    }
+    // What follows a refused login was not meant for the user before.
+    writer.expect(&format!("AUTH carts secret => {refusal} \n ACL WHOAMI => -UNAVAILABLE a login before..."));
+    writer.expect("AUTH sesame => +OK \n ACL WHOAMI => $7 default");
+    writer.expect(&format!("MULTI => +OK \n AUTH carts secret => +QUEUED \n EXEC => {refusal}"));
+    writer.expect("ACL WHOAMI => -UNAVAILABLE a login before...");
     admin.expect("PING => +PONG");
     // The commands behind this one are meant for database 1, so the connection must not go on.
     carts.expect(&format!("SELECT 1 => {refusal}"));
