@@ -307,7 +307,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let was_overdue = self.pipeline.overdue_since();
         self.session.store.begin_turn(self.now, std::mem::take(&mut self.admission.waited), was_overdue);
         self.limit_turn();
-        let is_last = self.pipeline.has_one_command();
+        let (is_last, is_tried) = (self.pipeline.has_one_command(), self.pipeline.is_next_tried());
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let (worker, task) = (self.session.store.worker.clone(), self.session.store.task.clone());
         let (may_block, feed) = (self.pipeline.may_next_block(), Feed::of(&self.session));
@@ -328,16 +328,17 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         };
         let began_at = std::mem::replace(&mut self.now, worker.now());
         self.session.store.caller.wait().note_reply(self.now);
+        let has_failed = is_tried && replies.iter().any(Reply::is_unavailable_or_unknown);
         self.answer(replies, Turn { is_last, may_block, began_at });
-        self.end_turn().await
+        self.end_turn(has_failed).await
     }
 
     /// Comes once a turn's replies are in the output.
-    async fn end_turn(&mut self) -> io::Result<()> {
+    async fn end_turn(&mut self, has_failed: bool) -> io::Result<()> {
         self.waited_for_room = Duration::ZERO;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
-        if store.end_turn(self.now) {
+        if store.end_turn(self.now, has_failed) {
             store.caller.wait().note_hold_up(self.now + REFILL_TIME);
             if store.is_overdue() {
                 Box::pin(self.read_backlog(self.intake.input.parsed_bytes)).await?;

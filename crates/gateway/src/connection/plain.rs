@@ -125,7 +125,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             self.intake.skip_gets(left_bytes);
         }
         self.now = now;
-        self.end_turn().await?;
+        self.end_turn(false).await?;
         if self.intake.input.is_between_requests() && self.output.is_pending() {
             // This saves a round of the loop.
             self.output.write().now_or_never();

@@ -93,6 +93,7 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
             Ok(Outcome { reply, pinned }) if is_nil(&reply) => {
                 request.words = pinned.unwrap_or(request.words);
                 has_run = true;
+                place.block();
             }
             Ok(Outcome { reply, .. }) => {
                 if keys.len() == 1 && !reply.is_error() {
@@ -101,10 +102,9 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
                 return Ok(reply);
             }
             // It has taken nothing, and was right to wait when it last saw its keys.
-            Err(error) if has_run && error.is_unavailable() => {}
+            Err(error) if has_run && error.is_unavailable() => place.step_aside(),
             Err(error) => return Err(error),
         }
-        place.block();
     }
 }
 

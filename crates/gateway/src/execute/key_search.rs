@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use tokio::sync::MutexGuard;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::commands::Request;
 use crate::draft::Lacking;
@@ -26,23 +26,29 @@ pub struct KeySearch<'a> {
     pub keys: Cow<'a, [Bytes]>,
     /// How many tries have lacked keys.
     pub misses: usize,
+    /// Present from the first miss until it has stood there.
+    queue: Option<&'a Mutex<()>>,
     turn: Option<MutexGuard<'a, ()>>,
 }
 
 impl<'a> KeySearch<'a> {
     pub fn new(store: &'a Store, keys: &'a [Bytes]) -> KeySearch<'a> {
-        KeySearch { store, keys: keys.into(), misses: 0, turn: None }
+        KeySearch { store, keys: keys.into(), misses: 0, queue: None, turn: None }
     }
 
     /// Scripts that name a key after a counter, or after the head of a queue, spoil each other's searches. So from their second
-    /// miss on they take turns. None waits for long, since the one in front may need boxes that it does not.
+    /// miss on they take turns, and from the first if somebody has the turn, who would lose to each newcomer otherwise. None waits
+    /// for long, since the one in front may need boxes that it does not.
     pub async fn add(&mut self, requests: &[Request], Lacking(lacking): Lacking) {
         self.keys = distinct(self.keys.iter().chain(&lacking)).into();
         self.misses += 1;
-        if self.misses == 2 {
-            let (worker, first) = (&self.store.worker, requests.iter().flat_map(Request::keys).next());
-            let turn = worker.shared.helpers.search_queue(first.unwrap_or(&self.keys[0])).lock();
-            self.turn = worker.host.timeout(worker.timeout / 2, turn).await;
+        let worker = &self.store.worker;
+        if self.misses == 1 {
+            let first = requests.iter().flat_map(Request::keys).next();
+            self.queue = Some(worker.shared.helpers.search_queue(first.unwrap_or(&self.keys[0])));
+        }
+        if let Some(queue) = self.queue.take_if(|queue| self.misses > 1 || queue.try_lock().is_err()) {
+            self.turn = worker.host.timeout(worker.timeout / 2, queue.lock()).await;
         }
     }
 }

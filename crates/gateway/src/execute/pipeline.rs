@@ -178,6 +178,11 @@ impl Pipeline {
         self.arrivals.front().is_some_and(|first| first.writes.is_some())
     }
 
+    /// Whether the first command has yet to run, and is in time for that.
+    pub fn is_next_tried(&self) -> bool {
+        self.overdue_count == 0 && self.waiting.front().is_some_and(|first| first.request.is_ok())
+    }
+
     /// Whether a write waits that would not be refused as overdue.
     pub fn will_write(&self) -> bool {
         self.overdue_count == 0 && self.arrivals.iter().any(|arrival| arrival.writes == Some(true))

@@ -3,10 +3,11 @@
 //! At each key they stand in **lines**, oldest first. A change of the key **stirs** its lines. The first of a stirred
 //! line runs its command again, and a run that began after the stir and left nothing to take **settles** the line. So one
 //! push costs one run, however many wait. A newcomer holds back while those who were there before it are being served.
+//! One whose run is refused has seen nothing. It **steps aside**, and runs only now and then, until a run has seen its keys again.
 //!
 //! Nothing here decides who gets an element: the pool does, when a command runs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,6 +44,7 @@ enum LineName {
 struct Line {
     /// Each with its client's id.
     waiting: BTreeMap<Ticket, u64>,
+    aside: BTreeSet<Ticket>,
     holding_back: BTreeMap<Ticket, Arc<Notify>>,
     stirs: u64,
     settled_stirs: u64,
@@ -116,7 +118,7 @@ impl Waiters {
         }
         let waiter = Waiter { bell: bell.clone(), is_blocked: false, is_running: false, unblock: None };
         state.waiters.insert(client, waiter);
-        Place { all: self, client, ticket, keys, name, bell, stirs_seen: Vec::new() }
+        Place { all: self, client, ticket, keys, name, bell, stirs_seen: Vec::new(), is_due: false }
     }
 
     /// The key may have changed.
@@ -192,6 +194,8 @@ pub struct Place<'a> {
     bell: Arc<Notify>,
     /// By key, when its last run began.
     stirs_seen: Vec<u64>,
+    /// It has waited for a while since that run. Then it runs again if it stands aside.
+    is_due: bool,
 }
 
 impl Place<'_> {
@@ -225,6 +229,7 @@ impl Place<'_> {
         let (mut has_turn, mut holds_back, mut stirs) = (false, false, Vec::new());
         self.each_line(state, |line, waiters| {
             has_turn |= line.is_stirred() && line.first() == Some(self.client);
+            has_turn |= self.is_due && line.aside.contains(&self.ticket);
             stirs.push(line.stirs);
             if !is_blocked && line.is_being_served(waiters) {
                 line.holding_back.insert(self.ticket, self.bell.clone());
@@ -233,7 +238,7 @@ impl Place<'_> {
         });
         let runs = if is_blocked { has_turn } else { !holds_back };
         if runs {
-            self.stirs_seen = stirs;
+            (self.stirs_seen, self.is_due) = (stirs, false);
             self.own(state).is_running = true;
         }
         runs.then_some(Cue::Run)
@@ -250,7 +255,26 @@ impl Place<'_> {
 
     /// Its run has found nothing.
     pub fn block(&mut self) {
+        self.each_line(&mut self.all.state(), |line, _| {
+            if line.aside.remove(&self.ticket) {
+                line.waiting.insert(self.ticket, self.client);
+            }
+        });
         self.settle();
+        self.end_run();
+    }
+
+    /// Its run has been refused, perhaps for a key that the others do not need. So the next of each line has the turn.
+    pub fn step_aside(&mut self) {
+        self.each_line(&mut self.all.state(), |line, waiters| {
+            line.waiting.remove(&self.ticket);
+            line.aside.insert(self.ticket);
+            line.ring(waiters);
+        });
+        self.end_run();
+    }
+
+    fn end_run(&self) {
         let state = &mut *self.all.state();
         let own = self.own(state);
         own.is_running = false;
@@ -261,7 +285,8 @@ impl Place<'_> {
     }
 
     /// Stirs the lines in which it is first, as a key may have changed without anybody saying so.
-    pub fn suspect_change(&self) {
+    pub fn suspect_change(&mut self) {
+        self.is_due = true;
         self.each_line(&mut self.all.state(), |line, _| {
             line.stirs += u64::from(line.first() == Some(self.client));
         });
@@ -273,13 +298,14 @@ impl Drop for Place<'_> {
         let state = &mut *self.all.state();
         self.each_line(state, |line, waiters| {
             line.waiting.remove(&self.ticket);
+            line.aside.remove(&self.ticket);
             line.holding_back.remove(&self.ticket);
             line.ring(waiters);
         });
         for key in self.keys {
             self.all.awaited.remove(key);
             let lines = state.lines.get_mut(key).expect("it stood there");
-            if lines[&self.name].waiting.is_empty() {
+            if lines[&self.name].waiting.is_empty() && lines[&self.name].aside.is_empty() {
                 lines.remove(&self.name);
             }
             if lines.is_empty() {
@@ -340,6 +366,25 @@ mod tests {
         all.stir(b"a");
         place.block();
         assert_eq!(served.now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn one_who_is_refused_passes_the_turn_on_and_later_has_its_place_again() {
+        let all = Waiters::default();
+        let [mut first, mut second] = [1, 2].map(|client| blocked(&all, client, &KEYS, LINE));
+        all.stir(b"a");
+        assert_eq!(first.take_cue(), Some(Cue::Run));
+        first.step_aside();
+        assert_eq!([first.take_cue(), second.take_cue()], [None, Some(Cue::Run)]);
+        second.block();
+        first.suspect_change();
+        assert_eq!(first.take_cue(), Some(Cue::Run));
+        first.block();
+        all.stir(b"a");
+        assert_eq!([second.take_cue(), first.take_cue()], [None, Some(Cue::Run)]);
+        first.step_aside();
+        drop((second, first));
+        assert!(all.state().lines.is_empty() && all.blocked_count() == 0);
     }
 
     #[test]

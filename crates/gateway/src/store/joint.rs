@@ -69,10 +69,7 @@ impl Store {
             bytes <= output_bytes_max && promise.covers(bytes) && !self.account.is_evicted()
         };
         let server = self.for_caller(Access::Write, call.server);
-        let (done, are_applied) =
-            server.update_jointly(legs.collect(), closes, has_room).await.inspect_err(|&apart| {
-                (apart == Apart::Late).then(|| self.fail(Error::Unavailable));
-            })?;
+        let (done, are_applied) = server.update_jointly(legs.collect(), closes, has_room).await?;
         self.account.owe(done.footprint_bytes());
         let mut outputs = Vec::with_capacity(done.len());
         for (done, is_applied) in done.into_iter().zip(are_applied) {

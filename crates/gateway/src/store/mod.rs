@@ -159,8 +159,6 @@ pub struct Store {
     turn_began_at: Cell<Time>,
     /// How long it had waited for a place by then.
     turn_waited: Cell<Duration>,
-    /// A call of this turn found the pool unavailable.
-    turn_failed: Cell<bool>,
     /// This turn has begun a write.
     pub turn_wrote: Cell<bool>,
     /// A walk of the index makes many calls in one turn. If it went on after this, its client would send a pipeline
@@ -184,7 +182,6 @@ impl Store {
             account: Rc::new(account),
             turn_began_at: Cell::default(),
             turn_waited: Cell::default(),
-            turn_failed: Cell::new(false),
             turn_wrote: Cell::new(false),
             walk_until: Cell::new(None),
             calls_until: Cell::new(None),
@@ -197,7 +194,6 @@ impl Store {
     pub fn begin_turn(&self, now: Time, waited: Duration, overdue_since: Option<Time>) {
         self.turn_waited.set(waited);
         self.turn_began_at.set(now);
-        self.turn_failed.set(false);
         self.turn_wrote.set(false);
         self.calls_until.set(None);
         self.overdue_since.set(overdue_since);
@@ -214,15 +210,17 @@ impl Store {
         (self.worker.budget.free_bytes() / 4).clamp(RESERVE_BYTES / 4, TURN_REPLY_BYTES_MAX)
     }
 
-    /// Returns whether the commands behind the turn have now been held up for long.
-    pub fn end_turn(&self, now: Time) -> bool {
-        let slow = self.is_slow(now);
-        if slow {
+    /// Returns whether the commands behind the turn have now been held up for long. It `has_failed` if one of its replies says so:
+    /// a speed-up that has come to nothing leaves no trace.
+    pub fn end_turn(&self, now: Time, has_failed: bool) -> bool {
+        let is_slow = self.is_slow(now, if has_failed { self.lost_time.get() } else { Duration::ZERO });
+        if is_slow {
             self.lost_time.take();
-        } else if self.turn_failed.get() {
+            self.overdue_since.update(|since| since.or(has_failed.then_some(now)));
+        } else if has_failed {
             self.lost_time.update(|lost| lost + (now - self.turn_began_at.get()));
         }
-        slow
+        is_slow
     }
 
     /// No command is waiting, so none has been held up.
@@ -231,8 +229,7 @@ impl Store {
     }
 
     /// Calls end a little before their timeout, so this allows less.
-    fn is_slow(&self, now: Time) -> bool {
-        let lost_before = if self.turn_failed.get() { self.lost_time.get() } else { Duration::ZERO };
+    fn is_slow(&self, now: Time, lost_before: Duration) -> bool {
         lost_before + self.turn_waited.get() + (now - self.turn_began_at.get()) >= self.worker.timeout * 3 / 4
     }
 
@@ -715,10 +712,7 @@ impl Store {
     pub fn fail(&self, error: impl Into<Reply>) -> Reply {
         let error = error.into();
         let now = self.worker.now();
-        if error.is_unavailable_or_unknown() && self.overdue_since.get().is_none() {
-            self.turn_failed.set(true);
-        }
-        if self.is_slow(now) {
+        if self.is_slow(now, Duration::ZERO) {
             self.overdue_since.update(|since| since.or(Some(now)));
         }
         if error == Error::Unavailable.into() && self.caller.wait().forbids_writes() {

@@ -26,6 +26,7 @@ mod snapshots;
 mod socket;
 mod switches;
 mod times;
+mod tries;
 mod write_batches;
 
 use std::cell::{Cell, RefCell};

@@ -1,0 +1,80 @@
+//! A try that ends without a reply leaves no trace: on the commands behind it, or on other clients.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+
+use super::backlogs::SOCKET_BYTES;
+use super::{Scene, calm, outage};
+use crate::recipe::{Recipe, ms};
+
+/// Each stall is longer than a batch waits, and far shorter than the timeout.
+#[test]
+fn a_patient_load_is_applied_whole_though_many_of_its_batches_are_dropped() {
+    const WRITES: usize = 6000;
+    // A drawn meta would revoke every lease in a stall.
+    let adjust = |recipe: &mut Recipe| recipe.meta.grace_patience = meta::Config::default().grace_patience;
+    calm::play_with(adjust, async |scene: Scene| {
+        let (world, is_over) = (&scene.pool.world, Cell::new(false));
+        let mut client = scene.connect_with(0, SOCKET_BYTES);
+        assert_eq!(client.first_words("CLIENT PATIENT ON, SET k 0").await, "+OK +OK");
+        let stall = async {
+            while !is_over.get() {
+                world.sleep(ms(world.dice.within(100..=200))).await;
+                scene
+                    .pool
+                    .network
+                    .boxes
+                    .iter()
+                    .for_each(|it| it.process().pause_until(world.now() + ms(300)));
+                world.sleep(ms(300)).await;
+            }
+        };
+        let load = async {
+            let replies =
+                client.pipeline(&Vec::from_iter((0..WRITES).map(|it| format!("SET k{} 1", it % 24)))).await;
+            is_over.set(true);
+            replies
+        };
+        let replies = futures::join!(load, stall).0;
+        let failure = replies.iter().find(|reply| *reply != "+OK");
+        (replies.len() == WRITES && failure.is_none()).then_some(()).ok_or(format!("{failure:?}"))
+    });
+}
+
+#[test]
+fn a_waiter_is_served_behind_one_whose_other_key_is_out() {
+    for first_command in ["BLPOP near $ 0", "BLMOVE near $ LEFT LEFT 0"] {
+        outage::play(async move |scene, mut client| {
+            let (world, mut first, mut second) = (&scene.pool.world, scene.dial(), scene.dial());
+            first.send(&format!("{}\r\n", first_command.replace('$', &scene.far_key()))).await?;
+            world.sleep(ms(300)).await;
+            second.send("BLPOP near 0\r\n").await?;
+            world.sleep(ms(300)).await;
+            scene.cut_off_far_keys();
+            world.sleep(ms(3000)).await;
+            assert_eq!(client.first_words("RPUSH near job").await, ":1");
+            assert_eq!(scene.replies(&mut second, 3).await?, ["*2", "near", "job"]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn clients_of_a_script_that_numbers_its_keys_are_all_served() {
+    const SCRIPT: &str = "EVAL \"local id = redis.call('INCR', KEYS[1]) redis.call('DEL', 'order:' .. id) return id\" 1 orders";
+    calm::play(async |scene: Scene| {
+        let until = scene.pool.world.now() + 3 * calm::TIMEOUT;
+        let buy = async |mut client: super::Client| {
+            let mut count = 0;
+            while scene.pool.world.now() < until {
+                let reply = client.pipeline(&[SCRIPT.into()]).await.remove(0);
+                assert!(reply.starts_with(':'), "{reply}");
+                count += 1;
+            }
+            count
+        };
+        let counts = join_all([scene.dial(), scene.dial()].map(buy)).await;
+        (counts[0].min(counts[1]) * 2 > counts[0].max(counts[1])).then_some(()).ok_or(format!("{counts:?}"))
+    });
+}
