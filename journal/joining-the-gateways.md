@@ -38,6 +38,8 @@ Celery's worker ends at any error of redis-py that is not one of a connection, s
 
 It is said only while boxes are out. Under overload, a client that tries ten times by itself would make things worse. The price is that such a client may wait for ten timeouts before it reports an outage.
 
+The gateway could only guess whether something before it was applied. [A later entry](when-loading-is-safe.md) replaces that guess, and does know Celery by its keys.
+
 ## Checked under faults
 
 Three gateways and three boxes on three busy cores, in a build with debug assertions, once each.

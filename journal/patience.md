@@ -46,7 +46,7 @@ That all refusals could share a turn, to make them cheap. One of them stands for
 
 ## What is left
 
-A client whose one timeout is under about 2.5 s still sends again. So does one whose single command waits for a failed box for longer than it allows.
+A client whose one timeout is under about 2.5 s still sends again, unless `--timeout-ms` says so. A command that waited for a failed box did that too, which [is fixed](bugs/a-late-call-outlasts-its-pipeline.md).
 
 ## Three faults of libraries
 

@@ -10,4 +10,4 @@
 
 **Cost.** A pipeline that would have ended within the client's timeout is cut too, for the gateway cannot know that timeout. A first version gave every release 2 s, and an independent test had a pipeline of 2.6 s cut. From 9.24 on it is 4 s.
 
-**What is left.** Other libraries with one deadline, and a go-redis that does not name itself. A call that waits for a failed box can still use up the shorter default of 3 s.
+**What is left.** Other libraries with one deadline, and a go-redis that does not name itself. A call that waited for a failed box could use up the shorter default of 3 s, which [is fixed](a-late-call-outlasts-its-pipeline.md).

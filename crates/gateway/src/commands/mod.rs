@@ -513,7 +513,7 @@ pub fn find(name: &[u8]) -> Option<&'static Command> {
 }
 
 /// The name of the command at a [`Label`]'s place in the table.
-fn name_at(place: u8) -> Option<&'static str> {
+pub fn name_at(place: u8) -> Option<&'static str> {
     Some(COMMANDS.get(usize::from(place))?.name)
 }
 

@@ -198,6 +198,12 @@ fn uses(request: &Request) -> [Use; 2] {
     }
 }
 
+impl Request {
+    pub fn uses_database(&self) -> bool {
+        matches!(self.command.action, Action::Keyed { .. } | Action::Watch | Action::Keyspace(_))
+    }
+}
+
 #[test]
 fn every_command_and_subcommand_has_its_categories() {
     let names = super::COMMANDS.iter().map(|command| command.name.to_owned());

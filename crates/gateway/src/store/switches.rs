@@ -106,9 +106,7 @@ impl Switches {
         } else if let Some((_, text)) = ERRORS.iter().find(|(part, _)| self.others & part != 0) {
             return Err(Reply::unavailable(text));
         }
-        let uses_database =
-            matches!(command.action, Action::Keyed { .. } | Action::Watch | Action::Keyspace(_));
         // Of all switches, only a SELECT holds for the rest of its own transaction.
-        if uses_database && queued.databases == 0 { Err(OTHER_DATABASE) } else { Ok(()) }
+        if request.uses_database() && queued.databases == 0 { Err(OTHER_DATABASE) } else { Ok(()) }
     }
 }

@@ -1,0 +1,15 @@
+# Behind a refused EXEC, a write landed in the wrong database
+
+**Found by** an independent test of clients. `MULTI`, `SELECT 1`, a write and `EXEC` were refused in an outage, and the `SET` behind them overwrote a key of database 0, 20 of 20 times.
+Behind a refused `AUTH`, commands ran with the former user's rights.
+
+**Cause.** Only a `SELECT` that was refused by count held up the commands behind it.
+
+**Fix.** A session remembers what the refused commands would have switched: the database, the login, the protocol, tracking or replies. That covers a refusal by count, one of the command itself, and an `EXEC` that fails where Redis's would not.
+Each later command is judged at its turn, and refused until that has been set again. A login is no longer skipped for want of memory. A transaction reads the users and the functions before it commits, so its `AUTH` cannot be refused afterwards.
+
+**A second bug on the way.** Such a connection was closed at its next lull, which may lie amid a pipeline that has written. It now [stays open](../when-loading-is-safe.md) in that case.
+
+**Cost.** A program that ignores such an error keeps getting `UNAVAILABLE` on that connection. `FUNCTION FLUSH` cannot share a transaction with writes, for it could fail after their commit.
+
+**Tests.** Those of `sim/src/gateway/switches.rs`, and `a_gateway_that_cannot_read_the_users_serves_none_of_them`.
