@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use tokio::sync::{Mutex, MutexGuard};
 
-use crate::commands::Request;
+use crate::commands::{Request, tracking};
 use crate::draft::Lacking;
 use crate::resp::reply::Reply;
 use crate::resp::words::footprint_bytes;
@@ -40,6 +40,7 @@ impl<'a> KeySearch<'a> {
     /// miss on they take turns, and from the first if somebody has the turn, who would lose to each newcomer otherwise. None waits
     /// for long, since the one in front may need boxes that it does not.
     pub async fn add(&mut self, requests: &[Request], Lacking(lacking): Lacking) {
+        tracking::prepare_for_others(self.store, requests, &lacking).await;
         self.keys = distinct(self.keys.iter().chain(&lacking)).into();
         self.misses += 1;
         let worker = &self.store.worker;
