@@ -7,6 +7,7 @@ use crate::execute::{blocking, functions, script_command};
 use crate::lua::script_cache::CacheDraft;
 use crate::resp::reply::{Answer, Cause, Reply};
 use crate::resp::request::is_of_skipped_watch;
+use crate::resp::switches::Switches;
 use crate::store::hearer::Hearer;
 use crate::store::session::Session;
 
@@ -33,7 +34,10 @@ pub async fn run(
     if session.is_subscriber() {
         pubsub::check_allowed_to_subscriber(name)?;
     }
-    if let Err(error) = session.refused_switches.check(&request, transaction.switches()) {
+    if !session.refused_switches.is_empty()
+        && !is_free_of_state(&request)
+        && let Err(error) = session.refused_switches.check(request.uses_database(), transaction.switches())
+    {
         return Err(if name == "watch" { transaction.refuse_watch(error) } else { transaction.spoil(error) });
     }
     let answer = match request.command.action {
@@ -95,4 +99,11 @@ pub async fn run(
         return Box::pin(pubsub::confirm(session, name, answer)).await;
     }
     answer
+}
+
+/// Whether it may run behind a refused [switch](Switches): it sets the connection's state itself, or only frames other commands.
+fn is_free_of_state(Request { command, words, .. }: &Request) -> bool {
+    matches!(command.action, Action::Multi | Action::Exec | Action::Discard | Action::Unwatch)
+        || command.name == "quit"
+        || !Switches::of(words).is_empty()
 }

@@ -40,6 +40,7 @@ use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
 use crate::resp::reply::Reply;
 use crate::resp::request::is_of_skipped_watch;
+use crate::resp::switches::Switches;
 use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
 use crate::store::session::{Session, Tracking};
@@ -190,9 +191,15 @@ impl Pipeline {
         self.overdue_count == 0 && self.waiting.front().is_some_and(|first| first.request.is_ok())
     }
 
-    /// Whether a write waits that would not be refused as overdue.
+    /// Whether the next turn may apply a write. To queue one in a transaction is not that.
     pub fn will_write(&self) -> bool {
-        self.overdue_count == 0 && self.arrivals.iter().any(|arrival| arrival.writes == Some(true))
+        let Some(Ok(first)) = self.waiting.front().map(|first| &first.request) else { return false };
+        self.overdue_count == 0
+            && match first.command.action {
+                Action::Exec => self.transaction.queued().iter().any(|it| it.writes() == Some(true)),
+                _ if self.transaction.is_open() || first.writes().is_none() => false,
+                _ => self.arrivals.iter().any(|arrival| arrival.writes == Some(true)),
+            }
     }
 
     /// Whether the first command is still to be run, and might do what its user may not. MULTI stands among refusals too.
@@ -319,7 +326,13 @@ impl Pipeline {
     }
 
     /// Nothing may be waiting, for the transaction changes at once. Returns what will not be switched.
-    pub fn push_refused(&mut self, refused: Refused, error: &Reply, tracking: Option<&Tracking>, now: Time) -> Switches {
+    pub fn push_refused(
+        &mut self,
+        refused: Refused,
+        error: &Reply,
+        tracking: Option<&Tracking>,
+        now: Time,
+    ) -> Switches {
         let switches = self.transaction.pass_over(&refused);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);

@@ -22,9 +22,9 @@ use crate::limits::backlog::Refused;
 use crate::lua::script_cache::{CacheDraft, keep_source};
 use crate::resp::reply::{Answer, Reply};
 use crate::resp::request::fits;
+use crate::resp::switches::Switches;
 use crate::resp::words::{footprint_bytes, parse_integer};
 use crate::store::session::Session;
-use crate::store::switches::Switches;
 use crate::store::{Access, Footprint, Store, distinct};
 use crate::users::Context;
 

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use crate::lua::script_cache::keep_source;
 use crate::resp::reply::{Reply, SentReply};
 use crate::resp::request::is_of_skipped_watch;
+use crate::resp::switches::Switches;
 use crate::resp::words::lowercase;
-use crate::store::switches::Switches;
 
 const CHUNK_BYTES: usize = 16 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();

@@ -3,4 +3,5 @@
 pub(crate) mod glob;
 pub(crate) mod reply;
 pub(crate) mod request;
+pub(crate) mod switches;
 pub(crate) mod words;

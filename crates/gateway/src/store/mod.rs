@@ -16,7 +16,6 @@ pub(crate) mod hearer;
 mod joint;
 pub(crate) mod quick_gets;
 pub(crate) mod session;
-pub(crate) mod switches;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -403,7 +402,8 @@ impl Store {
     /// One page of keys, and the next cursor. The caller refunds their footprint when it drops them.
     pub async fn scan(&self, share: Share, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Reply> {
         let began_at = self.worker.now();
-        if self.walk_until.get().is_some_and(|until| began_at >= until) {
+        let is_late = |now| self.walk_until.get().is_some_and(|until| now >= until);
+        if is_late(began_at) {
             return Err(WALK_TOO_LONG);
         }
         if self.caller.wait().has_given_up() {
@@ -413,7 +413,10 @@ impl Store {
         let _permit = self.wait(began_at, self.worker.scan_pages.acquire(), OVERLOADED).await?;
         let call = self.begin_call(Access::Read, Some(began_at)).await?;
         let (next, keys) =
-            call.server.scan_share(share, cursor, count).await.map_err(|error| self.fail(error))?;
+            call.server.scan_share(share, cursor, count).await.map_err(|error| match error {
+                Error::Unavailable if is_late(self.worker.now()) => WALK_TOO_LONG,
+                error => self.fail(error),
+            })?;
         self.charge(footprint_bytes(&keys))?;
         Ok((next, keys))
     }

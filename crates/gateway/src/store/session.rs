@@ -11,6 +11,7 @@ use crate::cluster::KnownMap;
 use crate::pubsub::mesh::{Mailbox, Subscription};
 use crate::pubsub::message::Kind;
 use crate::resp::reply::{Answer, Protocol};
+use crate::resp::switches::Switches;
 use crate::setting::Hold;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};

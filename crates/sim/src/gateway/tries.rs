@@ -4,19 +4,22 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use super::backlogs::SOCKET_BYTES;
-use super::{Scene, calm, outage};
+use super::{Scene, backlogs, calm, outage};
 use crate::recipe::{Recipe, ms};
 
 /// Each stall is longer than a batch waits, and far shorter than the timeout.
 #[test]
 fn a_patient_load_is_applied_whole_though_many_of_its_batches_are_dropped() {
     const WRITES: usize = 6000;
-    // A drawn meta would revoke every lease in a stall.
-    let adjust = |recipe: &mut Recipe| recipe.meta.grace_patience = meta::Config::default().grace_patience;
-    calm::play_with(adjust, async |scene: Scene| {
+    let adjust = |recipe: &mut Recipe| {
+        crate::scenarios::make_roomy(recipe, 3, 2);
+        // A drawn meta would revoke every lease in a stall.
+        recipe.meta.grace_patience = meta::Config::default().grace_patience;
+        recipe.client.timeout = calm::TIMEOUT;
+    };
+    backlogs::play_with(adjust, async |scene, mut client| {
+        scene.delay_frames(ms(1));
         let (world, is_over) = (&scene.pool.world, Cell::new(false));
-        let mut client = scene.connect_with(0, SOCKET_BYTES);
         assert_eq!(client.first_words("CLIENT PATIENT ON, SET k 0").await, "+OK +OK");
         let stall = async {
             while !is_over.get() {

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use client::Database;
 
-use crate::commands::{Action, Request};
 use crate::resp::reply::Reply;
 use crate::resp::words::parse_integer;
 
@@ -96,17 +95,16 @@ impl Switches {
         }
     }
 
-    /// Fails if `request` may not run behind the refusal of these. An open transaction has `queued` some more.
-    pub fn check(self, request: &Request, queued: Switches) -> Result<(), Reply> {
-        let Request { command, words, .. } = request;
-        let is_frame =
-            matches!(command.action, Action::Multi | Action::Exec | Action::Discard | Action::Unwatch);
-        if self.is_empty() || is_frame || command.name == "quit" || !Switches::of(words).is_empty() {
-            return Ok(());
-        } else if let Some((_, text)) = ERRORS.iter().find(|(part, _)| self.others & part != 0) {
+    /// Fails if a command may not run behind the refusal of these. An open transaction has `queued` some more.
+    pub fn check(self, uses_database: bool, queued: Switches) -> Result<(), Reply> {
+        if let Some((_, text)) = ERRORS.iter().find(|(part, _)| self.others & part != 0) {
             return Err(Reply::unavailable(text));
         }
         // Of all switches, only a SELECT holds for the rest of its own transaction.
-        if request.uses_database() && queued.databases == 0 { Err(OTHER_DATABASE) } else { Ok(()) }
+        if uses_database && self.databases != 0 && queued.databases == 0 {
+            Err(OTHER_DATABASE)
+        } else {
+            Ok(())
+        }
     }
 }
