@@ -26,4 +26,4 @@ Listing a small database walks the large ones too, and `INFO`'s estimate must re
 ## A refused `SELECT`
 
 In Redis a valid `SELECT` cannot fail. Here an overloaded gateway refuses whole stretches of a pipeline, and the writes behind one would land in the former database.
-Making the switch all the same would be as wrong for a client that heeds the error. So commands on keys are refused until the pipeline ends, and the connection is closed.
+Making the switch all the same would be as wrong for a client that heeds the error. So commands on keys are refused until the pipeline ends, and the connection is closed. [A later fix](bugs/a-refused-exec-leaves-the-old-database.md) widens that to all of a connection's state, and closes less often.

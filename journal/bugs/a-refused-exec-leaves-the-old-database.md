@@ -10,6 +10,8 @@ Each later command is judged at its turn, and refused until that has been set ag
 
 **A second bug on the way.** Such a connection was closed at its next lull, which may lie amid a pipeline that has written. It now [stays open](../when-loading-is-safe.md) in that case.
 
-**Cost.** A program that ignores such an error keeps getting `UNAVAILABLE` on that connection. `FUNCTION FLUSH` cannot share a transaction with writes, for it could fail after their commit.
+**Cost.** A program that ignores such an error keeps getting `UNAVAILABLE` on that connection.
+
+**What is left.** `FUNCTION FLUSH` in a transaction is a write of its own after the commit, and its reply can be an error.
 
 **Tests.** Those of `sim/src/gateway/switches.rs`, and `a_gateway_that_cannot_read_the_users_serves_none_of_them`.

@@ -37,10 +37,6 @@ const TAGS_AT_ONCE: usize = 8;
 const WITNESS_TRIES_MAX: u32 = 9;
 const WITNESS_PAUSE: Duration = Duration::from_micros(100);
 
-const FLUSH_BESIDE_WRITES: Reply = Reply::limit(
-    "FUNCTION FLUSH cannot share a transaction with writes; nothing was changed, send it by itself",
-);
-
 /// What WATCH has seen of a key.
 struct Witness {
     version: Version,
@@ -320,7 +316,7 @@ async fn run(session: &mut Session, mut queue: Queue, watches: Watches) -> Answe
     Ok(Reply::Array(replies))
 }
 
-/// The commands that name no keys run after the commit. So whatever the gateway may refuse of them comes here, before it.
+/// The commands that name no keys run after the commit. So what they need of the pool is read here, before it.
 /// Returns what [`local::prepare`] has said of each local one.
 async fn prepare_others(
     session: &mut Session,
@@ -335,11 +331,6 @@ async fn prepare_others(
             },
             Action::Functions if words[1].eq_ignore_ascii_case(b"list") => {
                 _ = Box::pin(functions::current(session)).await?
-            }
-            Action::Functions
-                if words[1].eq_ignore_ascii_case(b"flush") && needs_of(requests).access == Access::Write =>
-            {
-                return Err(FLUSH_BESIDE_WRITES);
             }
             _ => {}
         }

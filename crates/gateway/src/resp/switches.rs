@@ -6,15 +6,17 @@
 use bytes::Bytes;
 use client::Database;
 
-use crate::resp::reply::Reply;
+use crate::resp::reply::{Protocol, Reply};
 use crate::resp::words::parse_integer;
 
 const LOGIN: u8 = 1;
-const PROTOCOL: u8 = 1 << 1;
-const TRACKING: u8 = 1 << 2;
-const CACHING: u8 = 1 << 3;
-const REPLIES: u8 = 1 << 4;
-const RESET: u8 = 1 << 5;
+const RESP2: u8 = 1 << 1;
+const RESP3: u8 = 1 << 2;
+const PROTOCOL: u8 = RESP2 | RESP3;
+const TRACKING: u8 = 1 << 3;
+const CACHING: u8 = 1 << 4;
+const REPLIES: u8 = 1 << 5;
+const RESET: u8 = 1 << 6;
 
 /// What the commands behind each refusal are told. The first that applies says what to send first.
 const ERRORS: [(u8, &str); 6] = [
@@ -50,8 +52,17 @@ impl Switches {
         }
         let others = match () {
             () if is(0, "auth") => LOGIN,
-            () if is(0, "hello") && (is(2, "auth") || is(4, "auth")) => PROTOCOL | LOGIN,
-            () if is(0, "hello") && words.len() > 1 => PROTOCOL,
+            () if is(0, "hello") => {
+                let login = if is(2, "auth") || is(4, "auth") { LOGIN } else { 0 };
+                login
+                    | if is(1, "2") {
+                        RESP2
+                    } else if is(1, "3") {
+                        RESP3
+                    } else {
+                        0
+                    }
+            }
             () if is(0, "reset") => RESET,
             () if !is(0, "client") => 0,
             () if is(1, "tracking") => TRACKING,
@@ -78,9 +89,10 @@ impl Switches {
         Switches { databases, others: self.others | later.others }
     }
 
-    /// Those that would change something on a connection that is in `database`.
-    pub fn leaving(self, database: Database) -> Switches {
-        Switches { databases: self.databases & !(1 << database.number()), ..self }
+    /// Those that would change something on a connection that is in `database`, and speaks `protocol`.
+    pub fn leaving(self, database: Database, protocol: Protocol) -> Switches {
+        let spoken = if protocol == Protocol::Resp2 { RESP2 } else { RESP3 };
+        Switches { databases: self.databases & !(1 << database.number()), others: self.others & !spoken }
     }
 
     /// Those whose state the `done` ones have not set again.
@@ -88,7 +100,8 @@ impl Switches {
         if done.others & RESET != 0 {
             return Switches::default();
         }
-        let set = done.others | if done.others & TRACKING == 0 { 0 } else { CACHING };
+        let implied = |part: u8, more: u8| if done.others & part == 0 { 0 } else { more };
+        let set = done.others | implied(TRACKING, CACHING) | implied(PROTOCOL, PROTOCOL);
         Switches {
             databases: if done.databases == 0 { self.databases } else { 0 },
             others: self.others & !set,

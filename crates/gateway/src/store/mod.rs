@@ -402,8 +402,7 @@ impl Store {
     /// One page of keys, and the next cursor. The caller refunds their footprint when it drops them.
     pub async fn scan(&self, share: Share, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Reply> {
         let began_at = self.worker.now();
-        let is_late = |now| self.walk_until.get().is_some_and(|until| now >= until);
-        if is_late(began_at) {
+        if self.walk_until.get().is_some_and(|until| began_at >= until) {
             return Err(WALK_TOO_LONG);
         }
         if self.caller.wait().has_given_up() {
@@ -414,7 +413,7 @@ impl Store {
         let call = self.begin_call(Access::Read, Some(began_at)).await?;
         let (next, keys) =
             call.server.scan_share(share, cursor, count).await.map_err(|error| match error {
-                Error::Unavailable if is_late(self.worker.now()) => WALK_TOO_LONG,
+                Error::Unavailable if self.is_cut_short(began_at) => WALK_TOO_LONG,
                 error => self.fail(error),
             })?;
         self.charge(footprint_bytes(&keys))?;
@@ -676,8 +675,12 @@ impl Store {
     }
 
     fn has_whole_timeout(&self) -> bool {
-        let is_cut_short = |until| until < self.worker.recently() + self.worker.timeout;
-        self.time_spent().is_zero() && !self.is_overdue() && !self.calls_until.get().is_some_and(is_cut_short)
+        self.time_spent().is_zero() && !self.is_overdue() && !self.is_cut_short(self.worker.recently())
+    }
+
+    /// Whether a call that `began_at` must end before its timeout, for its pipeline's sake.
+    fn is_cut_short(&self, began_at: Time) -> bool {
+        self.calls_until.get().is_some_and(|until| until < began_at + self.worker.timeout)
     }
 
     /// What each call of this turn has lost of its timeout before it begins.

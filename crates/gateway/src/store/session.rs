@@ -130,7 +130,7 @@ impl Session {
 
     /// The gateway has refused commands that Redis would have carried out.
     pub fn note_refused(&mut self, switches: Switches) {
-        self.refused_switches.add(switches.leaving(self.database));
+        self.refused_switches.add(switches.leaving(self.database, self.protocol));
     }
 
     /// Comes after any command that may have switched something.

@@ -65,6 +65,7 @@ fn what_is_refused_at_the_end_of_a_slow_pipeline_must_be_sent_again_before_other
     for (before, refused, again) in [
         ("PING", "AUTH default any", "AUTH default any"),
         ("PING", "HELLO 2 SETNAME me AUTH default any", "RESET"),
+        ("PING", "HELLO 3", "RESET"),
         ("PING", "RESET", "RESET"),
         ("PING", "CLIENT TRACKING ON", "CLIENT TRACKING OFF"),
         ("PING", "SELECT 1", "SELECT 1"),

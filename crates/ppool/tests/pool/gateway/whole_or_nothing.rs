@@ -94,7 +94,6 @@ fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
         ("EVAL redis.call('RPUSH',KEYS[1],1)error('receipt') 1 to".into(), "receipt"),
         ("EVAL redis.call('PUBLISH','news',1)error('receipt') 0".into(), "receipt"),
         ("EVAL redis.call('INCR','to')error('receipt') 0".into(), "receipt"),
-        ("CLIENT TRACKING ON".into(), "EXECABORT"),
         ("EVAL redis.call('INCR',KEYS[1])error('receipt') 1 to".into(), "receipt"),
         ("EVAL redis.call('INCR',KEYS[1])redis.call('HLEN',KEYS[1]) 1 to".into(), "WRONGTYPE"),
         ("EVAL redis.call('EXPIRE',KEYS[1],900)error('receipt') 1 from".into(), "receipt"),
@@ -114,6 +113,21 @@ fn what_only_redis_would_carry_out_fails_the_whole_transaction() {
             assert!(reply.starts_with('-') && reply.contains(complaint), "{credit:.80} gave {reply}");
             assert_eq!(wire.call("EXISTS from to"), ":0", "{credit:.80}");
         }
+    }
+}
+
+#[test]
+fn tracking_fails_the_whole_transaction_and_no_read_behind_it_goes_untracked() {
+    let (_pool, mut wire) = start(&[]);
+    wire.expect("SET other 1 => +OK");
+    for lane in [String::new(), slowly("")] {
+        let reply = exec(&mut wire, &[&format!("EVAL {lane} 0"), "DECR from", "CLIENT TRACKING ON"]);
+        assert!(reply.starts_with("-EXECABORT"), "{reply}");
+        wire.expect(
+            "EXISTS from to => -UNAVAILABLE a CLIENT TRACKING before...
+             CLIENT TRACKING OFF => +OK
+             EXISTS from to => :0",
+        );
     }
 }
 
