@@ -18,7 +18,7 @@ use crate::run::{Verdict, run};
 const FIRST: &str = "first";
 
 /// Two gateways of one thread, on a calm network.
-pub fn play_on_six_boxes(script: impl Script) -> Verdict {
+pub fn play_on_six_boxes(adjust: fn(&mut Recipe), script: impl Script) -> Verdict {
     let world = World::new(0, false);
     let weather = Weather { delay: ONE_WAY, is_steady: true, ..Weather::CALM };
     let mut recipe = Recipe { spares: 0, card: None, drift: false, weather, ..Recipe::draw(&world.dice) };
@@ -27,6 +27,7 @@ pub fn play_on_six_boxes(script: impl Script) -> Verdict {
     (recipe.wall_skew_ms, recipe.wrong_clock, recipe.meta.idle_sweep_every) = (0, None, ms(60_000));
     (recipe.lease_slots, recipe.scratch_bytes) = (32, 4 * recipe.scratch_bytes);
     recipe.client.cache_bytes = 1 << 20;
+    adjust(&mut recipe);
     run(Pool::new(world, recipe), async move |pool| {
         let scene = Scene::open(pool, 1).await?;
         scene.pool.world.sleep(ms(3000)).await;
@@ -102,7 +103,8 @@ async fn lose_the_decision(scene: Scene, after: Duration, crashes: bool) -> Resu
 fn lose_the_decision_at_each_moment(crashes: bool) {
     let mut waits = 0;
     for after in (1..40).map(|round| ms(round) * 3 / 2) {
-        let verdict = play_on_six_boxes(async move |scene| lose_the_decision(scene, after, crashes).await);
+        let verdict =
+            play_on_six_boxes(|_| {}, async move |scene| lose_the_decision(scene, after, crashes).await);
         assert_eq!(verdict.failure, None, "after {after:?}");
         waits += verdict.counts["waits"];
     }
@@ -122,42 +124,45 @@ fn a_batch_leaves_no_hole_though_its_gateway_is_gone_too() {
 /// All boxes run. One gateway sends batch after batch, and the other, which only reads, cannot reach their decisions.
 #[test]
 fn a_gateway_that_is_cut_off_drops_no_write_of_another_and_still_reads() {
-    let verdict = play_on_six_boxes(async |scene: Scene| {
-        let Pool { world, network, .. } = &*scene.pool;
-        let (out, others) = two_boxes_and_keys_elsewhere(&scene.pool, FIRST);
-        let keys = [vec![FIRST.into()], others].concat();
-        let [mut writer, mut reader] = [0, 1].map(|thread| scene.connect_with(thread, BUFFER_BYTES));
-        writer.pipeline(&for_each(&keys, "INCR $")).await;
-        let (gateway, until) = (scene.threads.borrow()[1].process.clone(), world.now() + 20 * TIMEOUT);
-        out.iter().for_each(|model| network.cut(Some(gateway.clone()), Some(model.process()), until));
-        world.sleep(TIMEOUT).await;
-        let (acknowledged, is_over) = (Cell::new(1), Cell::new(false));
-        let write = async {
-            while !is_over.get() {
-                let replies = writer.pipeline(&for_each(&keys, "INCR $")).await;
-                acknowledged.update(|count| count + 1);
-                if replies != vec![format!(":{}", acknowledged.get()); keys.len()] {
-                    return Err(format!("pipeline {} is answered {replies:?}", acknowledged.get()));
+    let verdict = play_on_six_boxes(
+        |_| {},
+        async |scene: Scene| {
+            let Pool { world, network, .. } = &*scene.pool;
+            let (out, others) = two_boxes_and_keys_elsewhere(&scene.pool, FIRST);
+            let keys = [vec![FIRST.into()], others].concat();
+            let [mut writer, mut reader] = [0, 1].map(|thread| scene.connect_with(thread, BUFFER_BYTES));
+            writer.pipeline(&for_each(&keys, "INCR $")).await;
+            let (gateway, until) = (scene.threads.borrow()[1].process.clone(), world.now() + 20 * TIMEOUT);
+            out.iter().for_each(|model| network.cut(Some(gateway.clone()), Some(model.process()), until));
+            world.sleep(TIMEOUT).await;
+            let (acknowledged, is_over) = (Cell::new(1), Cell::new(false));
+            let write = async {
+                while !is_over.get() {
+                    let replies = writer.pipeline(&for_each(&keys, "INCR $")).await;
+                    acknowledged.update(|count| count + 1);
+                    if replies != vec![format!(":{}", acknowledged.get()); keys.len()] {
+                        return Err(format!("pipeline {} is answered {replies:?}", acknowledged.get()));
+                    }
                 }
-            }
-            Ok(())
-        };
-        let read = async {
-            let mut outcome = Ok(());
-            for key in keys[1..].iter().cycle().take(200) {
-                world.sleep(world.dice.any_scale(ms(40))).await;
-                let (least, began) = (acknowledged.get(), world.now());
-                let reply = reader.pipeline(&[format!("GET {key}")]).await;
-                let took = world.now() - began;
-                if !reply[0].parse().is_ok_and(|count: u64| count >= least) || took > ms(120) {
-                    outcome = outcome.and(Err(format!("after {least} pipelines: {reply:?} in {took:?}")));
+                Ok(())
+            };
+            let read = async {
+                let mut outcome = Ok(());
+                for key in keys[1..].iter().cycle().take(200) {
+                    world.sleep(world.dice.any_scale(ms(40))).await;
+                    let (least, began) = (acknowledged.get(), world.now());
+                    let reply = reader.pipeline(&[format!("GET {key}")]).await;
+                    let took = world.now() - began;
+                    if !reply[0].parse().is_ok_and(|count: u64| count >= least) || took > ms(120) {
+                        outcome = outcome.and(Err(format!("after {least} pipelines: {reply:?} in {took:?}")));
+                    }
                 }
-            }
-            is_over.set(true);
-            outcome
-        };
-        let (written, read) = join!(write, read);
-        written.and(read)
-    });
+                is_over.set(true);
+                outcome
+            };
+            let (written, read) = join!(write, read);
+            written.and(read)
+        },
+    );
     assert_eq!(verdict.failure, None);
 }

@@ -6,10 +6,12 @@ use std::rc::Rc;
 use client::HashSlot;
 use fabric::wire::Verb;
 
-use super::{Client, Clocks, Scene, run_seed};
+use super::{Client, Clocks, GATEWAYS, Scene, run_seed};
 use crate::anatomy::Place;
-use crate::machine::{Access, Observer, Process, Weather};
+use crate::machine::{Access, Observer, Process, Weather, World};
 use crate::pool::Pool;
+use crate::recipe::Recipe;
+use crate::run::run;
 
 const THREADS: usize = 3;
 const SEEDS: u64 = 8;
@@ -168,8 +170,17 @@ async fn hold_up_homes(scene: Scene) -> Result<(), String> {
 
 #[test]
 fn a_write_whose_home_is_late_is_refused_unless_it_has_been_sent() {
-    crate::scenarios::on_seeds(3, &|seed, traced| {
-        let verdict = run_seed(seed, THREADS, traced, Clocks::True, hold_up_homes);
+    crate::scenarios::on_seeds(16, &|seed, traced| {
+        let world = World::new(seed, traced);
+        let mut recipe = Recipe { wall_skew_ms: 0, ..Recipe::draw(&world.dice) };
+        // Each thread needs a lease, and the `MSET` seven entries if its keys share a bucket.
+        recipe.lease_slots += (GATEWAYS * THREADS) as u32;
+        if recipe.geometry.record_entries_max() < 7 {
+            recipe.geometry.segment_bytes *= 2;
+            recipe.region_bytes *= 2;
+        }
+        let script = async |pool| hold_up_homes(Scene::open(pool, THREADS).await?).await;
+        let verdict = run(Pool::new(world, recipe), script);
         let is_met = |count| verdict.counts.get(count).is_some_and(|&times| times > 0);
         assert!(
             verdict.failure.is_some() || (is_met(REFUSED) && is_met(IN_DOUBT)),

@@ -7,7 +7,7 @@ use super::cut_batches::{play_on_six_boxes, two_boxes_and_keys_elsewhere};
 use super::order::Sighting;
 use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, run_seeds};
 use crate::pool::Pool;
-use crate::recipe::ms;
+use crate::recipe::{Recipe, ms};
 
 const READERS: usize = 8;
 
@@ -85,8 +85,10 @@ fn a_snapshot_shows_all_of_a_transaction_or_none() {
 /// The links to the boxes of one key are held up at each moment of an `MGET` in turn, while another gateway writes both keys.
 #[test]
 fn a_snapshot_whose_gets_lie_on_both_sides_of_a_transaction_shows_all_of_it_or_none() {
+    // A get that did without a late box would leave the command to a transaction.
+    let is_patient = |recipe: &mut Recipe| recipe.client.timing.suspect_after = ms(400);
     for (held_after, is_cached) in (0..4).flat_map(|trips| [(trips, false), (trips, true)]) {
-        let verdict = play_on_six_boxes(async move |scene: Scene| {
+        let verdict = play_on_six_boxes(is_patient, async move |scene: Scene| {
             let Pool { world, network, .. } = &*scene.pool;
             let (out, far) = two_boxes_and_keys_elsewhere(&scene.pool, "near");
             let keys = [far[0].clone(), "near".into()];
