@@ -165,7 +165,7 @@ pub struct Contents {
 pub struct Collection<'a> {
     pub(crate) root: Access<'a>,
     pub(crate) nodes: &'a dyn Source,
-    meter: Meter<'a>,
+    pub(crate) meter: Meter<'a>,
     change_bytes_max: usize,
 }
 

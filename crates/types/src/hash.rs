@@ -1,6 +1,7 @@
 //! Hashes. One is [flat] until it grows large, and from then on an [index by member](crate::members).
 
 mod deadlines;
+mod living;
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -107,7 +108,7 @@ impl<'a> Hash<'a> {
         self.pairs_at(0..u64::MAX, true)
     }
 
-    /// Whether [`pairs_at`](Self::pairs_at) is quick. It has to read all fields just after hundreds have lapsed at once.
+    /// Whether [`pairs_at`](Self::pairs_at) is quick. It has to list all fields while lapsed ones are still stored.
     pub fn has_ranks(&self) -> bool {
         self.timing.lapsed == 0
     }
@@ -121,12 +122,7 @@ impl<'a> Hash<'a> {
         let (start, end) = (ranks.start as usize, ranks.end as usize);
         match self.flat_for(0)? {
             None if self.has_ranks() => in_tree(ranks.start..ranks.end.min(self.stored())),
-            None => Ok(self
-                .living(in_tree(0..self.stored())?, |it| &it.0)?
-                .into_iter()
-                .take(end)
-                .skip(start)
-                .collect()),
+            None => Ok(self.living_pairs(values)?.into_iter().take(end).skip(start).collect()),
             Some(flat) => {
                 self.collection.spend(pairs_in(flat).count() as u64, STEP_COST)?;
                 Ok(pairs_in(flat).take(end).skip(start).map(|(field, value)| pair(field, value)).collect())
@@ -146,6 +142,13 @@ impl<'a> Hash<'a> {
 
     /// Fields chosen by chance, each as likely as any other. Without `values`, those are left empty.
     pub fn sample(&self, draw: Draw, values: bool) -> Result<Vec<Pair>> {
+        if self.has_ranks() {
+            return self.sample_as_stored(draw, values);
+        }
+        self.with_ranks(|collection| Hash::open(collection, &[])?.sample_as_stored(draw, values))
+    }
+
+    fn sample_as_stored(&self, draw: Draw, values: bool) -> Result<Vec<Pair>> {
         let living;
         let all = match self.flat_for(0)? {
             Some(flat) => Vec::from_iter(pairs_in(flat)),

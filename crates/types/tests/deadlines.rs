@@ -54,6 +54,9 @@ fn no_call_sees_a_field_that_has_lapsed() -> Result<()> {
         let fields = Vec::from_iter((0..count).map(|_| dice.random_range(0..1500).to_string().into_bytes()));
         let mut hash = Hash::open(Collection::in_memory(&mut root), &flat)?;
         let next_ms = hash.lapse(now_ms)?;
+        if seed % 2 == 0 {
+            hash.remove_lapsed()?;
+        }
         model.retain(|_, deadline_ms| deadline_ms.is_none_or(|ms| ms > now_ms));
         assert!(model.values().flatten().all(|&ms| next_ms.is_some_and(|next_ms| next_ms <= ms)));
         change(&mut hash, &mut model, &fields, dice.random_range(0..8), now_ms + dice.random_range(1..4))?;
@@ -73,5 +76,36 @@ fn no_call_sees_a_field_that_has_lapsed() -> Result<()> {
         flat = if root.is_empty() { changed.unwrap_or(flat) } else { Vec::new() };
     }
     assert!(rounds_with_leftovers > 20, "{rounds_with_leftovers}");
+    Ok(())
+}
+
+#[test]
+fn a_few_fields_among_many_that_have_lapsed_are_listed_for_little() -> Result<()> {
+    const FIELDS: usize = 50_000;
+    for living in [1, 7, 2000] {
+        let deadline_ms = |number: usize| match (number % (FIELDS / living), number % 2) {
+            (0, 0) => None,
+            (0, _) => Some(20),
+            _ => Some(10),
+        };
+        let fields =
+            Vec::from_iter((0..FIELDS).map(|it| ([it.to_string(), it.to_string()], deadline_ms(it))));
+        let mut root = Root::new(CollectionId(1));
+        let mut hash = Hash::open(Collection::in_memory(&mut root), &[])?;
+        hash.fill(&fields)?;
+        hash.lapse(10)?;
+
+        let (nodes, spent) = (std::collections::HashMap::new(), std::cell::Cell::new(0));
+        let meter = |bytes| {
+            spent.update(|sum| sum + bytes);
+            spent.get() < living * (100 << 10)
+        };
+        let listed = Hash::open(Collection::reading(&root, &nodes, &meter), &[])?.pairs()?;
+        let alive = fields.iter().filter(|(_, deadline_ms)| *deadline_ms != Some(10));
+        let expected = BTreeSet::from_iter(
+            alive.map(|([field, value], _)| (field.clone().into(), value.clone().into())),
+        );
+        assert_eq!((listed.len(), BTreeSet::from_iter(listed)), (expected.len(), expected));
+    }
     Ok(())
 }

@@ -382,7 +382,21 @@ impl Server {
 
     /// Sets or clears a key's deadline. Returns whether the key was present.
     pub async fn expire(&self, key: impl IntoBytes, expiry: Expiry) -> Result<bool, Error> {
-        Ok(self.order(key.into_bytes(), Order::Expire(expiry)).await? == Outcome::Held(true))
+        let key = key.into_bytes();
+        self.to_its_end(async move |server| server.give_expiry(key, expiry).await).await
+    }
+
+    async fn give_expiry(&self, key: Bytes, expiry: Expiry) -> Result<bool, Error> {
+        let terms = self.terms(Order::Expire(expiry).needs());
+        if let Outcome::Held(was_present) =
+            poster::write(&self.shared, key.clone(), Order::Expire(expiry), terms).await?
+        {
+            return Ok(was_present);
+        }
+        // Only its root tells whether a collection ends earlier, with its last field.
+        let (keys, until) = (vec![key.clone()], (terms.deadline, terms.recall));
+        let expire = move |update: &mut Update| update.expire(&key, expiry);
+        Box::pin(collections::call::update(&self.shared, keys, Reading::all, until, expire)).await
     }
 
     /// Reads and changes some keys, atomically. If it changes nothing, it is a snapshot.
@@ -423,7 +437,7 @@ impl Server {
         keys: Vec<Bytes>,
         reading: Reading,
         waited: Duration,
-        look: impl FnOnce(&mut Update) -> Seen,
+        look: impl Fn(&mut Update) -> Seen,
         think: impl AsyncFnOnce(Seen) -> Thought,
         change: impl FnOnce(&mut Update, Thought) -> T,
     ) -> Result<Option<T>, Error> {

@@ -31,7 +31,7 @@ use crate::update::{Update, WRONG_KIND};
 /// A call holds up its server's thread, so it may read and write only this much.
 const CALL_BYTES_MAX: usize = 64 << 20;
 
-fn stop(error: types::Error) -> Stop<Error> {
+pub(crate) fn stop(error: types::Error) -> Stop<Error> {
     Stop::Own(match error {
         types::Error::Tree(error) => return Stop::Tree(error),
         types::Error::WrongType => WRONG_KIND,
@@ -119,23 +119,18 @@ impl Update {
         call: impl FnOnce(&mut Hash) -> Typed<T>,
     ) -> Result<T, Error> {
         let key = key.as_ref();
+        self.lapse_fields(key).inspect_err(|&error| self.fail(error))?;
         let old = self.kind(key).filter(|&kind| kind == ValueKind::HASH).and_then(|_| self.get(key));
         let start = if old.is_some() { Start::Converting } else { Start::Held };
-        let (stored_ms, now_ms) = (self.expires_at_ms(key), self.unchecked_time().earliest_ms());
-        let (mut key_ms, mut next_ms) = (stored_ms, None);
+        let stored_ms = self.expires_at_ms(key);
+        let mut key_ms = stored_ms;
         let (output, flat) = self.typed(key, start, |collection| {
             let mut hash = Hash::open(collection, old.as_ref().map_or(&[], |item| &item.value))?;
             let own_ms = hash.own_deadline(stored_ms);
-            next_ms = hash.has_deadlines().then(|| hash.lapse(now_ms)).transpose()?;
             let output = call(&mut hash)?;
             key_ms = hash.key_deadline(own_ms)?;
             Ok((output, hash.into_flat()))
         })?;
-        if let Some(next_ms) = next_ms {
-            // The answer rests on the time, and on no clock having reached the next deadline.
-            self.pool_time();
-            self.has_passed(next_ms);
-        }
         if key_ms != stored_ms {
             self.expire_at(key, key_ms);
         }

@@ -12,12 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use fabric::Time;
 use futures::future::{select, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, tag};
 use replica::{Claim, Retry};
 use tree::Miss;
 
 use super::hidden::{GONE, Hidden, Shelf};
-use super::{chores, steward, tether};
+use super::{chores, steward, sweep, tether};
 use crate::error::Error;
 use crate::intents::meet::Errand;
 use crate::intents::submit;
@@ -35,6 +36,7 @@ use crate::write::once::Terms;
 const VOID_RUNS_BORNE: u32 = 2;
 /// A call renews its claim for up to this long, or for twice its wait so far. That is enough for a few paths without a cache.
 const FETCH_ROUND_TRIPS: u32 = 32;
+const LAPSES_AT_ONCE: usize = 32;
 
 /// See [`Server::update`](crate::Server::update).
 pub async fn update<T: 'static>(
@@ -66,7 +68,13 @@ async fn run(
         let (own_desk, own_change) = (desk.clone(), change.clone());
         let run = move |update: &mut Update| update.run_at(&own_desk, &mut *own_change.borrow_mut());
         let waited = if void_runs > 0 { shared.host().now() - began } else { Duration::ZERO };
-        let (output, sequel) = once(shared, keys, reading, (deadline, recall), waited, run).await?;
+        let ran = once(shared, keys, reading, (deadline, recall), waited, run).await;
+        // The call may have failed because it saw a field gone, and has undone that with its own changes.
+        if matches!(ran, Err(Error::Invalid(_) | Error::Full)) && !desk.lapsed.borrow().is_empty() {
+            Box::pin(store_lapses(&hidden, &desk)).await?;
+        }
+        let (output, sequel) = ran?;
+        desk.unswept.take().into_iter().for_each(|key| sweep::summon(shared, key));
         let Some((setbacks, before)) = follow_up(&hidden, sequel) else { return Ok(output) };
         drop(output);
         keys = before.all_keys();
@@ -118,6 +126,27 @@ async fn prepare(
         };
     }
     Ok(None)
+}
+
+/// Has each hash in which the call has seen fields lapse store that, in a write of its own.
+async fn store_lapses(hidden: &Hidden, desk: &Desk) -> Result<(), Error> {
+    let until = (hidden.deadline.expect("a call has a deadline"), None);
+    let store = async |key: Bytes| {
+        let desk = Desk::new(&hidden.shared.stock);
+        desk.stages_lapses.set(true);
+        loop {
+            let (own_desk, named) = (desk.clone(), key.clone());
+            let lapse = move |update: &mut Update| update.run_at(&own_desk, |it| it.lapse_fields(&named));
+            let (lapsed, sequel) =
+                once(&hidden.shared, vec![key.clone()], Reading::all, until, Duration::ZERO, lapse).await?;
+            let Some((setbacks, _)) = follow_up(hidden, sequel) else { return lapsed.map(drop) };
+            Box::pin(overcome(hidden, &desk, setbacks)).await?;
+        }
+    };
+    let stored =
+        stream::iter(desk.lapsed.take()).map(store).buffer_unordered(LAPSES_AT_ONCE).try_collect().await;
+    // The caller's own change has not been applied.
+    stored.map_err(|error| if error == Error::Unknown { Error::Unavailable } else { error })
 }
 
 /// Claims a bucket for a call that `began` then. Writers that have waited for less stand back, and so do the installs
@@ -191,7 +220,7 @@ pub async fn update_slowly<Seen, Thought, T>(
     keys: Vec<Bytes>,
     reading: Reading,
     (waited, deadline, recall): (Duration, Time, Option<Recall>),
-    look: impl FnOnce(&mut Update) -> Seen,
+    look: impl Fn(&mut Update) -> Seen,
     think: impl AsyncFnOnce(Seen) -> Thought,
     change: impl FnOnce(&mut Update, Thought) -> T,
 ) -> Result<Option<T>, Error> {
@@ -199,20 +228,30 @@ pub async fn update_slowly<Seen, Thought, T>(
     let errand = Errand::new(shared, deadline);
     let (names, naming) = errand.names_of(&keys).await?;
     let (desk, tags) = (Desk::new(&shared.stock), transaction::group(names)?);
-    let look = |update: &mut Update| {
+    // Its keys are closed to every other write.
+    desk.stages_lapses.set(true);
+    let first_look = |update: &mut Update| {
         update.go_by(&naming);
-        update.run_at(&desk, look).0
+        update.run_at(&desk, &look)
     };
-    let change = |update: &mut Update, thought| {
+    // A look that has lacked nodes may have seen fields that have lapsed.
+    let think = async |(mut seen, mut sequel): (Seen, Option<Box<Sequel>>)| {
+        while let Some(Sequel::Void(setbacks, mut before)) = sequel.map(|sequel| *sequel) {
+            overcome(&hidden, &desk, setbacks).await?.then_some(()).ok_or(Error::Unavailable)?;
+            (seen, sequel) = before.run_at(&desk, &look);
+        }
+        Ok(think(seen).await)
+    };
+    let change = |update: &mut Update, thought: Result<Thought, Error>| {
         update.go_by(&naming);
-        update.run_at(&desk, |update| change(update, thought))
+        thought.map(|thought| update.run_at(&desk, |update| change(update, thought)))
     };
-    let ran =
-        transaction::run_slowly(shared, tags, reading, (waited, deadline, recall), look, think, change).await;
+    let terms = (waited, deadline, recall);
+    let ran = transaction::run_slowly(shared, tags, reading, terms, first_look, think, change).await;
     if matches!(ran, Err(MOVED)) {
         return errand.look_for_overflow(&keys).await.map(|()| None);
     }
-    let Some((output, sequel)) = ran? else { return Ok(None) };
+    let Some((output, sequel)) = ran?.transpose()? else { return Ok(None) };
     let Some((setbacks, _)) = follow_up(&hidden, sequel) else { return Ok(Some(output)) };
     overcome(&hidden, &desk, setbacks).await.map(|_| None)
 }
@@ -241,7 +280,7 @@ fn press(hidden: &Hidden, desk: &Desk, setbacks: &[Setback]) -> bool {
 /// those were still there.
 async fn overcome(hidden: &Hidden, desk: &Desk, setbacks: Vec<Setback>) -> Result<bool, Error> {
     let mut misses: Vec<(Bytes, Rc<Collection>, Vec<Miss>)> = Vec::new();
-    let (mut backlogs, mut moves) = (Vec::new(), Vec::new());
+    let (mut backlogs, mut moves, mut has_lapses) = (Vec::new(), Vec::new(), false);
     for setback in setbacks {
         match (setback, misses.last_mut()) {
             (Setback::Miss(_, collection, miss), Some(last)) if Rc::ptr_eq(&collection, &last.1) => {
@@ -250,9 +289,14 @@ async fn overcome(hidden: &Hidden, desk: &Desk, setbacks: Vec<Setback>) -> Resul
             (Setback::Miss(key, collection, miss), _) => misses.push((key, collection, vec![miss])),
             (Setback::Backlog(key), _) => backlogs.push(await_job(hidden, key)),
             (Setback::Move { collection, from, to }, _) => moves.push(lead(hidden, collection, from, to)),
+            (Setback::Lapse, _) => has_lapses = true,
         }
     }
-    let has_only_missed = backlogs.is_empty() && moves.is_empty();
+    if has_lapses {
+        desk.stages_lapses.set(true);
+        Box::pin(store_lapses(hidden, desk)).await?;
+    }
+    let has_only_missed = backlogs.is_empty() && moves.is_empty() && !has_lapses;
     let fetch = async |(key, collection, misses): &(Bytes, Rc<Collection>, Vec<Miss>)| match hidden
         .follow(&collection.sites, &collection.root, misses, &desk.pins)
         .await

@@ -8,6 +8,7 @@
 //! | [`call`] | Runs an update until it has no [setback](crate::update::desk::Setback). |
 //! | [`steward`] | Lists and installs the jobs of one key. |
 //! | [`chores`] | Plans jobs, and stores, frees and copies nodes. |
+//! | [`sweep`] | Removes a hash's lapsed fields. |
 //! | [`tether`] | Leads from a site to its collection's key. |
 //! | [`prune`] | Finds the dead nodes that nobody has freed. |
 //! | [`build`], [`pieces`] | Make a collection in bulk, and take one apart for an export. |
@@ -23,4 +24,5 @@ pub mod pieces;
 pub mod prune;
 pub mod steward;
 pub(crate) mod stewards;
+pub mod sweep;
 pub mod tether;

@@ -1,7 +1,7 @@
 //! The keys for which a server has a steward at work: the task that runs a collection's jobs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -29,6 +29,8 @@ pub struct Stewards {
     pub offices: RefCell<BTreeMap<Bytes, Rc<Office>>>,
     /// The sites to which this server is copying nodes, each with the key of its collection.
     pub gathering: RefCell<Vec<(u128, Bytes)>>,
+    /// The keys of the hashes from which this server is removing lapsed fields.
+    pub sweeping: RefCell<BTreeSet<Bytes>>,
 }
 
 impl Stewards {

@@ -65,11 +65,6 @@ impl Update {
         Ok(output)
     }
 
-    /// Whoever comes to rely on it must say so, as by [`Update::pool_time`].
-    pub(crate) fn unchecked_time(&self) -> replica::PoolTime {
-        self.now
-    }
-
     /// Lends `work` a clock that tells [`Update::start_ms`], and costs nothing unless it is asked.
     pub(crate) fn with_clock<T>(&mut self, work: impl FnOnce(&mut Update, &dyn Fn() -> u64) -> T) -> T {
         let (now, is_asked) = (self.now, Cell::new(false));
@@ -176,7 +171,7 @@ impl Update {
     }
 
     /// `None` also if the value is damaged, or has not been fetched.
-    fn readable_collection(&self, key: &[u8]) -> Option<Rc<Collection>> {
+    pub(super) fn readable_collection(&self, key: &[u8]) -> Option<Rc<Collection>> {
         let first = self.entry(key).filter(|entry| entry.kind == ValueKind::COLLECTION)?;
         self.of(key).blobs.iter().find(|(held, _)| held.same_blob(first))?;
         self.collection(key).ok()?
@@ -283,7 +278,7 @@ impl Update {
                 }
                 _ => {}
             }
-            if has_moved || new.stamp.is_some() {
+            if has_moved || (new.stamp.is_some() && !desk.keeps_contents.get()) {
                 let Collection { root, moves, stamp, .. } = Rc::make_mut(&mut new);
                 (*moves, *stamp) = (*moves + u64::from(has_moved), None);
                 // Its server would look for it at the old key.

@@ -2,7 +2,7 @@
 //! [`Setback`] at its **desk** instead, which voids the run. The call deals with that outside its step, and runs again.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -67,6 +67,8 @@ pub enum Setback {
     Backlog(Bytes),
     /// The collection's tethers must first lead to the key that it moves to.
     Move { collection: Rc<Collection>, from: Bytes, to: Bytes },
+    /// Fields have lapsed in a transaction, for which a full pool has no room. Each hash must first store that by itself.
+    Lapse,
 }
 
 #[derive(Clone)]
@@ -190,6 +192,13 @@ pub struct Desk {
     pub(crate) is_pressed: Cell<bool>,
     /// Some run has opened a collection for a change.
     pub(crate) has_begun_change: Cell<bool>,
+    /// The keys at which some run has found that fields have lapsed, and those whose trees still have such fields.
+    pub(crate) lapsed: RefCell<BTreeSet<Bytes>>,
+    pub(crate) unswept: RefCell<BTreeSet<Bytes>>,
+    /// A transaction stores the lapses that it finds along with its changes. Fields may lapse faster than it could run again.
+    pub(crate) stages_lapses: Cell<bool>,
+    /// The call changes no collection's contents.
+    pub(crate) keeps_contents: Cell<bool>,
     seed: OnceCell<u64>,
     draws: Cell<u64>,
     setbacks: RefCell<Vec<Setback>>,
@@ -206,6 +215,10 @@ impl Desk {
             pins,
             is_pressed,
             has_begun_change,
+            lapsed: RefCell::default(),
+            unswept: RefCell::default(),
+            stages_lapses: Cell::new(false),
+            keeps_contents: Cell::new(false),
             seed: OnceCell::new(),
             draws: Cell::new(0),
             setbacks,

@@ -3,6 +3,7 @@
 pub(crate) mod collection;
 mod collections;
 pub(crate) mod desk;
+mod fields;
 mod intents;
 pub(crate) mod large_tags;
 mod layers;
@@ -129,6 +130,8 @@ pub struct Update {
     rests_on_time: bool,
     /// The last call changed nothing itself, though it may have found a key expired.
     pub(crate) has_only_read: bool,
+    /// [Fields have lapsed](Update::lapse_fields) in the running call.
+    has_lapsed_fields: bool,
     /// The keys that calls have given new deadlines, of which no reader knows yet. Each says whether its call was such that
     /// to miss it is the same as to find the key expired.
     new_deadlines: Vec<(Fingerprint, bool)>,
@@ -237,6 +240,7 @@ impl Update {
             began_lifetime: Cell::new(false),
             rests_on_time: false,
             has_only_read: false,
+            has_lapsed_fields: false,
             new_deadlines: Vec::new(),
             is_tied_to_time: Cell::new(false),
             ahead_ms: Cell::new(None),
@@ -298,6 +302,7 @@ impl Update {
             self.run = Err(PANICKED);
         }
         self.has_only_read = self.run != Ok(true);
+        let has_expired = std::mem::take(&mut self.has_lapsed_fields) || has_expired;
         self.run = self.run.map(|has_changed| has_changed || has_expired);
         self.refuse_if_disputed();
         if is_blocked(must_expire || self.run == Ok(true)) {
@@ -648,6 +653,13 @@ impl Update {
 
     /// Sets or clears a key's deadline without rewriting its value. Returns whether the key was present.
     pub fn expire(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
+        let expiry = self.expiry_to_store(key.as_ref(), expiry);
+        self.store_expiry(key, expiry)
+    }
+
+    /// The same for a caller who has seen to it that a hash still ends with its last field.
+    #[doc(hidden)]
+    pub fn store_expiry(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
         let deadline_ms = self.deadline_ms(expiry);
         let was_present = self.expire_at(key.as_ref(), deadline_ms);
         self.delete_if_passed(key.as_ref(), deadline_ms);

@@ -17,8 +17,6 @@ const BAD_FORMAT: Reply = Reply::fixed_error("ERR Bad data format");
 
 pub fn dump(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let key = &words[1];
-    // This ends the fields whose time has come, if it is a hash.
-    _ = hashes::read(draft, key, |_| Ok(()));
     let value = match draft.kind(key) {
         None => return Ok(Reply::Nil),
         Some(ValueKind::STRING) => rdb::Value::String(draft.get(key).unwrap_or_default().bytes.into()),
@@ -52,6 +50,19 @@ fn options(words: &[Bytes]) -> Result<(bool, Clock), Reply> {
     Ok((replaces, clock))
 }
 
+/// Puts a new collection in place of whatever the key holds. It has no deadline of its own.
+pub fn store_collection(draft: &mut Draft, key: &[u8], value: &rdb::Value) -> Result<(), Reply> {
+    // A hash ends with its last field.
+    let mut lent_ms = None;
+    if let Some(flat) =
+        collections::change_from(draft, key, Start::Replacing, |new| value.fill(new, &mut lent_ms))?
+    {
+        draft.store(key, Value { bytes: flat.into(), kind: ValueKind::HASH, expires_at_ms: None });
+    }
+    draft.expire(key, lent_ms);
+    hashes::drop_passed_fields(draft, key)
+}
+
 pub fn restore(draft: &mut Draft, words: &[Bytes]) -> Answer {
     let (key, (replaces, clock)) = (&words[1], options(&words[4..])?);
     if !replaces && draft.contains(key) {
@@ -72,16 +83,7 @@ pub fn restore(draft: &mut Draft, words: &[Bytes]) -> Answer {
         Ok(rdb::Value::String(string)) => draft.put(key, string.into(), None),
         Ok(rdb::Value::Foreign(kind)) => return Err(Reply::beyond_limit(format!("the pool has no {kind}"))),
         Ok(value) if value.is_empty() => return Err(BAD_FORMAT),
-        Ok(value) => {
-            // A hash ends with its last field.
-            let mut lent_ms = None;
-            if let Some(flat) =
-                collections::change_from(draft, key, Start::Replacing, |new| value.fill(new, &mut lent_ms))?
-            {
-                draft.store(key, Value { bytes: flat.into(), kind: ValueKind::HASH, expires_at_ms: None });
-            }
-            draft.expire(key, lent_ms);
-        }
+        Ok(value) => store_collection(draft, key, &value)?,
         Err(rdb::Error::TooLarge) => {
             return Err(Reply::beyond_limit("RESTORE writes at most 1 MiB; use `ppool import`"));
         }

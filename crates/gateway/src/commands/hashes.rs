@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use client::{Start, ValueKind};
 use tree::Pair;
-use types::{Hash, Result as Typed};
+use types::{Collection, Hash, Result as Typed};
 
 use super::collections::{self, Stretch, bulk_or_nil, bulks, number};
 use super::floats::{BEYOND_FLOATS, Float};
@@ -16,19 +16,26 @@ fn flat(draft: &mut Draft, key: &[u8]) -> Option<Value> {
     draft.get_kind(key, ValueKind::HASH).ok().map(Option::unwrap_or_default)
 }
 
-/// Ends the fields whose time has come, in a hash that has deadlines. Even a read stores that.
-fn lapse(draft: &mut Draft, key: &[u8]) -> Result<(), Reply> {
-    let now_ms = draft.passed_ms();
-    let next_ms = change_as_it_is(draft, key, |hash| hash.lapse(now_ms))?;
-    // This refuses the run if some clock has reached that.
-    draft.has_passed(next_ms);
-    Ok(())
-}
-
 /// False for any other type too, and for a root that is damaged.
 fn has_deadlines(draft: &mut Draft, key: &[u8]) -> bool {
     draft.kind(key) == Some(ValueKind::COLLECTION)
         && collections::read(draft, key, |held| Ok(Hash::open(held, &[])?.has_deadlines())) == Ok(true)
+}
+
+/// Whether it is a hash whose tree still has fields that have lapsed.
+pub fn has_leftovers(draft: &mut Draft, key: &[u8]) -> bool {
+    has_deadlines(draft, key) && read(draft, key, |hash| Ok(hash.has_ranks())) == Ok(false)
+}
+
+/// For a hash that the draft has made itself, with deadlines that may have passed. A stored one needs no such call.
+pub fn drop_passed_fields(draft: &mut Draft, key: &[u8]) -> Result<(), Reply> {
+    if has_deadlines(draft, key) {
+        let now_ms = draft.passed_ms();
+        let next_ms = change(draft, key, |hash| hash.lapse(now_ms))?;
+        // This refuses the run if some clock has reached that.
+        draft.has_passed(next_ms);
+    }
+    Ok(())
 }
 
 /// The number of all fields if some have a deadline, and otherwise 0. It changes whenever any lapses.
@@ -55,9 +62,6 @@ pub fn set_own_deadline(draft: &mut Draft, key: &[u8], mut deadline_ms: Option<u
 }
 
 pub fn read<T>(draft: &mut Draft, key: &[u8], call: impl FnOnce(&Hash) -> Typed<T>) -> Result<T, Reply> {
-    if has_deadlines(draft, key) {
-        lapse(draft, key)?;
-    }
     match flat(draft, key) {
         Some(flat) => collections::read_nothing(draft, |nothing| call(&Hash::open(nothing, &flat.bytes)?)),
         None => collections::read(draft, key, |collection| call(&Hash::open(collection, &[])?)),
@@ -65,17 +69,6 @@ pub fn read<T>(draft: &mut Draft, key: &[u8], call: impl FnOnce(&Hash) -> Typed<
 }
 
 pub fn change<T>(
-    draft: &mut Draft,
-    key: &[u8],
-    call: impl FnOnce(&mut Hash) -> Typed<T>,
-) -> Result<T, Reply> {
-    if has_deadlines(draft, key) {
-        lapse(draft, key)?;
-    }
-    change_as_it_is(draft, key, call)
-}
-
-fn change_as_it_is<T>(
     draft: &mut Draft,
     key: &[u8],
     call: impl FnOnce(&mut Hash) -> Typed<T>,
@@ -140,16 +133,21 @@ fn list(
     values: bool,
     items: fn(Vec<Pair>) -> Vec<Reply>,
 ) -> Answer {
-    if !read(draft, key, |hash| Ok(hash.has_ranks()))? || flat(draft, key).is_some() {
-        return read(draft, key, |hash| Ok(form.of(items(hash.pairs_at(0..u64::MAX, values)?))));
+    let at_once = |hash: &Hash| Ok(form.of(items(hash.pairs_at(0..u64::MAX, values)?)));
+    if flat(draft, key).is_some() {
+        return read(draft, key, at_once);
     }
-    collections::read(draft, key, |collection| {
-        let stretch =
-            Stretch { values, ..Stretch::new(0..Hash::open(collection.view(), &[])?.count()?, form) };
+    let list = |collection: Collection| {
+        let hash = Hash::open(collection.view(), &[])?;
+        if !hash.has_ranks() {
+            return at_once(&hash);
+        }
+        let stretch = Stretch { values, ..Stretch::new(0..hash.count()?, form) };
         stretch.list(collection, move |collection, ranks| {
             Hash::open(collection, &[])?.pairs_at(ranks, values).map(items)
         })
-    })
+    };
+    read(draft, key, |hash| hash.with_ranks(list))
 }
 
 pub fn get_all(draft: &mut Draft, words: &[Bytes]) -> Answer {

@@ -8,6 +8,7 @@ use types::{Collection, List, Result as Typed, Set, SortedSet, Type};
 use super::collections;
 use super::sets::{SORTED_INTEGERS_MAX, are_few_integers};
 use super::subcommand::check_subcommand;
+use super::{dump, hashes};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply, integer};
 use crate::resp::words::{lowercase, option_name, parse_integer};
@@ -35,7 +36,13 @@ pub fn kind(draft: &mut Draft, words: &[Bytes]) -> Answer {
 /// Returns whether there was something to copy.
 pub fn copy(draft: &mut Draft, from: &Bytes, to: &Bytes) -> Result<bool, Reply> {
     let Some(value) = draft.get(from) else { return Ok(false) };
-    if value.kind == ValueKind::COLLECTION {
+    if hashes::has_leftovers(draft, from) {
+        // Those would count against what one step may write.
+        let mut own_ms = value.expires_at_ms;
+        let living = collections::read(draft, from, |held| rdb::Value::of(held, &mut own_ms))?;
+        dump::store_collection(draft, to, &living)?;
+        hashes::set_own_deadline(draft, to, own_ms)?;
+    } else if value.kind == ValueKind::COLLECTION {
         // Two roots must share neither nodes nor an id.
         let contents = collections::read(draft, from, |collection| collection.contents())?;
         collections::change_from(draft, to, Start::Replacing, |new| new.fill(contents))?;

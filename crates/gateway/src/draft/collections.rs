@@ -37,8 +37,8 @@ impl Draft<'_> {
         change: impl FnOnce(&mut Draft, &mut Root, &dyn Nodes) -> Result<T, Stop<Reply>>,
     ) -> Result<T, Reply> {
         let (desk, index) = (self.desk().clone(), self.index(key));
-        let expires_at_ms = self.expires_at_ms(index).filter(|_| start != Start::Replacing);
         let held = if start == Start::Held { self.open(index)?.cloned() } else { None };
+        let expires_at_ms = self.expires_at_ms(index).filter(|_| start != Start::Replacing);
         let was_held = held.is_some();
         if was_held {
             // With a second reference, each command would copy the root.
@@ -107,11 +107,29 @@ impl Draft<'_> {
         }
     }
 
+    /// Comes before anything takes a collection from the update, or looks at its version. So no command, and no snapshot, has
+    /// a field whose time has come. A command that only replaces or deletes the key needs none of its nodes.
+    pub(super) fn lapse_fields(&mut self, index: usize) -> Result<(), Reply> {
+        let contents = &mut self.states[index].contents;
+        if let (Contents::Stored(_, ValueKind::COLLECTION), Source::Update(update)) =
+            (&contents, &mut self.source)
+            && !self.keeps_expired
+        {
+            let key = &self.keys[index];
+            self.has_lapsed_fields |= update.lapse_fields(key)?;
+            *contents = update
+                .kind(key)
+                .map_or(Contents::Absent, |kind| Contents::Stored(update.value_bytes(key), kind));
+        }
+        Ok(())
+    }
+
     /// Decodes the collection at a key. `None` if that is absent.
     pub(super) fn open(&mut self, index: usize) -> Result<Option<&Rc<Collection>>, Reply> {
         if self.kind_at(index).is_some_and(|kind| kind != ValueKind::COLLECTION) {
             return Err(Reply::WRONG_TYPE);
         }
+        self.lapse_fields(index)?;
         let decoded = match &self.states[index].contents {
             Contents::Absent | Contents::Open(..) => None,
             Contents::Stored(..) => self.update().collection(&self.keys[index])?,

@@ -86,7 +86,7 @@ pub async fn run(
     keys: &[Bytes],
     needs: Needs,
     waited_since: Option<Time>,
-    precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
+    precondition: impl Fn(&mut Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Vec<Reply>, Reply> {
     let began_at = waited_since.unwrap_or_else(|| store.worker.now());
     let mut search = KeySearch::new(store, keys);
@@ -106,7 +106,7 @@ async fn try_on(
     keys: &[Bytes],
     needs: Needs,
     waited_since: Option<Time>,
-    precondition: impl Fn(&Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
+    precondition: impl Fn(&mut Draft) -> Result<(), Reply> + Clone + Send + Sync + 'static,
 ) -> Result<Tried, Reply> {
     let began_at = waited_since.unwrap_or_else(|| store.worker.now());
     let writes = needs.access == Access::Write && !keys.is_empty();
@@ -128,7 +128,7 @@ async fn try_slowly(
     keys: &[Bytes],
     began_at: Time,
     snapshot: Option<Snapshot>,
-    precondition: impl Fn(&Draft) -> Result<(), Reply>,
+    precondition: impl Fn(&mut Draft) -> Result<(), Reply>,
 ) -> Result<Tried, Reply> {
     let helpers = &store.worker.shared.helpers;
     if let Some(snapshot) = snapshot {
@@ -136,8 +136,6 @@ async fn try_slowly(
         match run_helper(store, began_at, turn, requests, keys, snapshot).await {
             // A collection keeps its nodes while its key is closed.
             Err(error) if error == OVERTAKEN => {}
-            // Fields have lapsed. Unless that is stored, a gateway whose clock is behind would show them again.
-            Ok(Ok((_, changes))) if !changes.values.is_empty() => {}
             // Another script may have been told the same time.
             Ok(Ok((_, changes))) if changes.stamp.is_some() && !keys.is_empty() => {}
             Ok(Ok((replies, changes))) => {

@@ -298,13 +298,15 @@ async fn read_witnesses(store: &Store, keys: &[Bytes]) -> Result<Vec<Witness>, R
     for tries in 1.. {
         let named = keys.to_vec();
         let look = move |draft: &mut Draft| {
-            let is_steady = named.iter().all(|key| draft.contains(key)) || draft.is_bucket_at_rest();
-            let is_final = is_steady || tries == WITNESS_TRIES_MAX;
             let witness = |key: &Bytes| Witness {
                 version: draft.witness(key),
                 is_collection: draft.kind(key) == Some(ValueKind::COLLECTION),
             };
-            named.iter().filter(|_| is_final).map(witness).collect::<Vec<_>>()
+            let witnesses = Vec::from_iter(named.iter().map(witness));
+            let is_steady = named.iter().all(|key| draft.contains(key)) || draft.is_bucket_at_rest();
+            // In a tag that has overflowed, a hash whose fields have just lapsed gets its version only afterwards.
+            let is_final = (is_steady && !draft.has_lapsed_fields()) || tries == WITNESS_TRIES_MAX;
+            if is_final { witnesses } else { Vec::new() }
         };
         let witnesses = store.update(Access::Read.into(), keys.iter(), look).await?;
         if !witnesses.is_empty() {
@@ -357,7 +359,7 @@ async fn update(
     let mut needs = needs_of(requests);
     needs.values |= witnesses.values().any(|witness| witness.is_collection);
     let (witnesses, shared) = (Arc::new(witnesses), store.worker.shared.clone());
-    let is_untouched = move |draft: &Draft| {
+    let is_untouched = move |draft: &mut Draft| {
         let untouched = pools_left.is_none_or(|before| shared.pools_left.load(Relaxed) == before)
             && witnesses.iter().all(|(key, before)| draft.witness(key) == before.version);
         if untouched { Ok(()) } else { Err(Reply::NilArray) }

@@ -11,6 +11,7 @@ mod cut_off;
 mod deadlines;
 mod dialogue;
 mod events;
+mod fields;
 mod given_up;
 mod handover;
 mod key_order;

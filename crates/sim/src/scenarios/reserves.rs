@@ -6,7 +6,7 @@ use client::{Error, Expiry};
 use super::*;
 use crate::anatomy::MapFacts;
 
-fn roomy(recipe: &mut Recipe) {
+pub fn roomy(recipe: &mut Recipe) {
     make_roomy(recipe, 3, 1);
     recipe.wall_skew_ms = 0;
 }
@@ -17,7 +17,7 @@ fn rooms_in(pool: &Pool, tier: Tier) -> Vec<u64> {
 }
 
 /// Stops meta and the mender, and waits until the servers have given back their segments.
-async fn stop_workers(pool: &Pool) {
+pub async fn stop_workers(pool: &Pool) {
     pool.world.sleep(ms(300)).await;
     [Role::Meta, Role::Mender].into_iter().for_each(|role| kill_all(pool, role));
     pool.world.sleep(ms(300)).await;

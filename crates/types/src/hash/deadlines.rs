@@ -7,23 +7,24 @@
 //! ```
 //!
 //! This code has no clock. Its caller gives the time to [`Hash::lapse`] before anything else, and stores the outcome
-//! even if it only reads. So a field that was seen gone stays gone.
+//! even if it only reads. So a field that was seen gone stays gone. That changes only the header, and so takes no room.
+//! The lapsed fields stay in the tree, unseen, until somebody [removes](Hash::remove_lapsed) them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tree::gather;
+use tree::{Root, gather};
 
 use super::Hash;
 use crate::collection::{Collection, Key, Order, SEARCH_COST, Type, Write, Writes};
 use crate::error::{Error, Result, ensure};
 use crate::members;
 
-const BY_FIELD: u8 = 2;
+pub(super) const BY_FIELD: u8 = 2;
 const BY_DEADLINE: u8 = 3;
 const NEVER: u64 = u64::MAX;
 /// One call removes at most so many lapsed fields, and about so many bytes of their names. The others stay, unseen.
-const REMOVALS_MAX: u64 = 256;
+pub(super) const REMOVALS_MAX: u64 = 256;
 const REMOVED_BYTES_MAX: usize = 16 << 10;
 const TOO_LATE: Error = Error::Limit("a deadline may be in the year 6429 at the latest");
 
@@ -82,6 +83,11 @@ impl Hash<'_> {
     /// Whether any field has a deadline, so that [`lapse`](Self::lapse) must come first.
     pub fn has_deadlines(&self) -> bool {
         self.timing.timed > 0
+    }
+
+    /// The same for a root of any type.
+    pub fn are_deadlines_in(root: &Root) -> bool {
+        Type::of(root) == Some(Type::Hash) && root.header().len() > 1
     }
 
     fn stored_deadlines<'f>(
@@ -209,7 +215,7 @@ impl Hash<'_> {
     }
 
     /// The deadlines that have these places in their order, and their fields.
-    fn by_deadline(&self, places: Range<u64>) -> Result<Vec<(u64, Vec<u8>)>> {
+    pub(super) fn by_deadline(&self, places: Range<u64>) -> Result<Vec<(u64, Vec<u8>)>> {
         let first = self.collection.root.len().saturating_sub(self.timing.timed);
         self.collection.walk(first + places.start..first + places.end, Order::Ascending, false, |key, _| {
             let (ms, field) = key.strip_prefix(&[BY_DEADLINE])?.split_first_chunk()?;
@@ -217,24 +223,31 @@ impl Hash<'_> {
         })
     }
 
-    /// Ends the fields whose deadlines are `now_ms` or earlier. Returns a time before which no other will end.
+    /// Ends the fields whose deadlines are `now_ms` or earlier, and changes nothing if there are none. Returns a time before
+    /// which no other will end.
     pub fn lapse(&mut self, now_ms: u64) -> Result<Option<u64>> {
-        if self.has_deadlines() && now_ms >= self.timing.next_ms {
+        let mut next_ms = self.timing.next_ms;
+        if self.has_deadlines() && now_ms >= next_ms {
             let (Collection { root, nodes, .. }, lapsed_ms) = (&self.collection, now_ms.min(NEVER - 1));
             let later = root.len() - root.rank(*nodes, &key_by_deadline(lapsed_ms + 1, &[]))?;
             let lapsed = self.timing.timed.checked_sub(later).ok_or(Error::MALFORMED)?;
-            let next_ms = self.by_deadline(lapsed..lapsed + 1)?.pop().map_or(NEVER, |(ms, _)| ms);
-            self.note(Timing { lapsed, lapsed_ms, next_ms, ..self.timing })?;
+            next_ms = self.by_deadline(lapsed..lapsed + 1)?.pop().map_or(NEVER, |(ms, _)| ms);
+            if lapsed > self.timing.lapsed {
+                self.note(Timing { lapsed, lapsed_ms, next_ms, ..self.timing })?;
+            }
         }
-        if self.timing.lapsed > 0 {
-            let (oldest, mut bytes) = (self.by_deadline(0..self.timing.lapsed.min(REMOVALS_MAX))?, 0);
-            let fitting = oldest.into_iter().map(|(_, field)| field).take_while(|field| {
-                bytes += field.len();
-                bytes <= REMOVED_BYTES_MAX
-            });
-            self.remove(&Vec::from_iter(fitting))?;
-        }
-        Ok(Some(self.timing.next_ms).filter(|&ms| self.has_deadlines() && ms != NEVER))
+        Ok(Some(next_ms).filter(|&ms| self.has_deadlines() && ms != NEVER))
+    }
+
+    /// Takes some hundreds of the lapsed fields out of the tree. No call can tell, but by its cost.
+    #[doc(hidden)]
+    pub fn remove_lapsed(&mut self) -> Result<()> {
+        let (oldest, mut bytes) = (self.by_deadline(0..self.timing.lapsed.min(REMOVALS_MAX))?, 0);
+        let fitting = oldest.into_iter().map(|(_, field)| field).take_while(|field| {
+            bytes += field.len();
+            bytes <= REMOVED_BYTES_MAX
+        });
+        self.remove(&Vec::from_iter(fitting)).map(drop)
     }
 
     /// The deadline that the key was given, from the one that it is stored with.

@@ -82,6 +82,12 @@ impl Order {
             }
             Order::Delete(_) if update.kind(key) == Some(ValueKind::COLLECTION) => Outcome::Declined,
             Order::Delete(condition) => Outcome::Held(delete_if(update, key, condition)),
+            // A hash may have that deadline from its last field.
+            Order::Expire(_)
+                if update.kind(key) == Some(ValueKind::COLLECTION) && update.expires_at_ms(key).is_some() =>
+            {
+                Outcome::Declined
+            }
             Order::Expire(expiry) => Outcome::Held(
                 update.version(key).is_some() && {
                     let expires_at_ms = update.deadline_ms(expiry);

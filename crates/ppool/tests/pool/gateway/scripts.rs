@@ -2,13 +2,16 @@
 
 use std::thread;
 
+use client::{Client, Config, PoolFile};
+use fabric::tcp::block_on;
 pub use testkit::SLOWLY;
 use testkit::{Pool, Redis, Reply, Wire, eventually, free_address, metric};
 
-use super::spawn_gateway;
+use super::{encode, spawn_gateway};
+use crate::common::PATIENCE;
 
 struct Scene {
-    _pool: Pool,
+    pool: Pool,
     address: String,
     metrics: String,
     redis: Redis,
@@ -25,7 +28,7 @@ impl Scene {
         let metrics = free_address();
         let address =
             spawn_gateway(&mut pool, &["--timeout-ms", "80000", "--metrics", &metrics, "--threads", threads]);
-        Scene { _pool: pool, redis: Redis::connect(&address), address, metrics }
+        Scene { pool, redis: Redis::connect(&address), address, metrics }
     }
 
     fn eval(&mut self, script: &str, keys: &[&str]) -> Reply {
@@ -58,18 +61,30 @@ fn a_script_that_raises_an_error_changes_nothing() {
     }
 }
 
-/// Or else a gateway whose clock is behind would show the field again. A watch tells that the key has been written.
+/// Or else a gateway whose clock is behind would show the field again. Its version tells that the key has been written.
 #[test]
 fn a_script_that_only_reads_stores_that_a_field_has_lapsed() {
-    let mut scene = Scene::start();
+    let scene = Scene::start();
     let mut wire = Wire::connect(&scene.address);
-    for lane in ["", SLOWLY] {
-        wire.pipeline(&["HSET h stays 1 goes 2", "HPEXPIRE h 100 FIELDS 1 goes", "SET sign 1 PX 100"]);
+    let file = PoolFile::load(scene.pool.path("pool.toml").as_ref()).unwrap();
+    let library =
+        block_on(Client::connect(&file, Config { timeout: PATIENCE, ..Config::default() })).unwrap();
+    let version = || block_on(library.get("h")).unwrap().unwrap().version;
+    for (lane, end) in
+        ["", SLOWLY].into_iter().flat_map(|lane| [(lane, "return count"), (lane, "error(count)")])
+    {
+        wire.pipeline(&[
+            "DEL h",
+            "HSET h stays 1 goes 2",
+            "HPEXPIRE h 100 FIELDS 1 goes",
+            "SET sign 1 PX 100",
+        ]);
         eventually("the deadline has passed", || wire.call("GET sign") == "$-1");
-        wire.expect("WATCH h => +OK");
-        let count = format!("{lane} return redis.call('HLEN', KEYS[1])");
-        assert_eq!(scene.redis.call(&["EVAL_RO", &count, "1", "h"]), Reply::Integer(1));
-        wire.expect("MULTI => +OK \n PING => +QUEUED \n EXEC => *-1");
+        let before = version();
+        let count = format!("{lane} local count = 'fields: ' .. redis.call('HLEN', KEYS[1]) {end}");
+        wire.send(&encode(&["EVAL_RO", &count, "1", "h"])).unwrap();
+        assert!(wire.reply().contains("fields: 1"));
+        assert_ne!(version(), before, "after {count}");
     }
 }
 
