@@ -435,6 +435,11 @@ impl Update {
         matches!(self.run, Ok(_) | Err(MOVED)) && self.tier == Tier::Put
     }
 
+    /// Whether the last call made a change that may use no reserve beyond the mender's.
+    pub(crate) fn is_borrowing(&self) -> bool {
+        self.run.is_ok() && self.tier == Tier::Repair
+    }
+
     /// Whether some call has learnt of the time more than that a deadline is still ahead. Its answer may then be
     /// wrong for any earlier instant, such as the one at which the state was read.
     pub(crate) fn has_told_time(&self) -> bool {

@@ -277,6 +277,10 @@ async fn recover(
         .for_each(|call| shared.sweeps.want_until(call.deadline));
     let awaits_sweep = fault.is_drought();
     let has_quorum = matches!(fault, Fault::NoSpace { .. } | Fault::Revoked);
+    // Only the calls that borrow room depend on the mender's reserve. The reads and deletes beside them must not share their fate.
+    let is_for_borrower = matches!(&fault, Fault::NoSpace { demand, .. } if demand.tier == Tier::Repair)
+        && batch.iter().any(|call| call.borrows.get());
+    let lacks_room = |call: &Rc<Call>| call.grows.get() || (is_for_borrower && call.borrows.get());
     if awaits_sweep {
         // A post must be withdrawn meanwhile, or its write could not be refused.
         batch
@@ -286,7 +290,7 @@ async fn recover(
         batch.retain(|call| call.is_open());
         // That wait is long, and deletes need none. So they pass, be they in the queue or in the batch.
         pass(shared, turn, || None);
-        let (growing, others): (Batch, Batch) = batch.iter().cloned().partition(|call| call.grows.get());
+        let (growing, others): (Batch, Batch) = batch.iter().cloned().partition(lacks_room);
         if !growing.is_empty() && !others.is_empty() {
             *batch = growing;
             start(shared, Turn::none(bucket), others, None);
@@ -300,7 +304,15 @@ async fn recover(
         Ok(()) => {}
         Err(error) => {
             let is_late = has_quorum && error == Error::Unavailable;
-            batch.drain(..).for_each(|call| if is_late { call.time_out() } else { call.fail(error) });
+            for call in batch.drain(..) {
+                if is_late {
+                    call.time_out();
+                } else if error == Error::Full && is_for_borrower && !lacks_room(&call) && !call.sent.get() {
+                    enqueue(shared, bucket, call);
+                } else {
+                    call.fail(error);
+                }
+            }
             pass(shared, turn, || None);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use client::typed::CallError;
 use client::{Error, Expiry, Server, Update};
 
 use super::answers::said;
@@ -69,6 +70,20 @@ fn a_field_that_an_update_saw_gone_stays_gone_though_the_update_fails() {
             require(version().await? != before, "the end of the field has not been stored")?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_field_that_a_typed_call_saw_gone_stays_gone_though_that_returns_an_error() {
+    play_on_seeds(2, roomy, async |pool, Caller { server, .. }| {
+        hold(&server, "seats", ms_from_now(pool, 500), &[["event", "7"]]).await?;
+        pool.world.sleep(ms(1000)).await;
+        let version = async || said(server.get("seats").await).map(|item| item.map(|item| item.version));
+        let before = version().await?;
+        let sale =
+            server.hash("seats", |hash| hash.get("hold")?.ok_or(CallError::Refused("it has ended"))).await;
+        require(matches!(sale, Err(Error::Invalid(_))), &format!("the sale ends as {sale:?}"))?;
+        require(version().await? != before, "the end of the field has not been stored")
     });
 }
 
