@@ -18,5 +18,5 @@ The first sweeps showed one more fault. When the mender's reserve was used up, a
 
 **Cost.** A lapse takes one more write, the sweep's. A transaction across tags that finds one runs once more. `WATCH`, `TYPE`, `TTL` and `RENAME` of a hash with deadlines now depend on the time as its other commands do, which is one more round trip.
 
-**Tests.** The simulator's `gateway::fields` and `scenarios::fields`, which catch four planted bugs, and `a_few_fields_among_many_that_have_lapsed_are_listed_for_little`.
+**Tests.** The simulator's `gateway::fields` and `scenarios::fields`, which catch five planted bugs, and `a_few_fields_among_many_that_have_lapsed_are_listed_for_little`.
 `a_script_that_only_reads_stores_that_a_field_has_lapsed` took a `WATCH` that failed for nothing as its sign that the lapse was stored. It now reads the key's version, and also tries a script that fails.

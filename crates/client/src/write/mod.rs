@@ -304,14 +304,13 @@ async fn recover(
         Ok(()) => {}
         Err(error) => {
             let is_late = has_quorum && error == Error::Unavailable;
-            for call in batch.drain(..) {
-                if is_late {
-                    call.time_out();
-                } else if error == Error::Full && is_for_borrower && !lacks_room(&call) && !call.sent.get() {
-                    enqueue(shared, bucket, call);
-                } else {
-                    call.fail(error);
-                }
+            let may_go_on = |call: &Rc<Call>| {
+                error == Error::Full && is_for_borrower && !lacks_room(call) && !call.sent.get()
+            };
+            let (others, failed): (Batch, Batch) = batch.drain(..).partition(may_go_on);
+            failed.iter().for_each(|call| if is_late { call.time_out() } else { call.fail(error) });
+            if !others.is_empty() {
+                start(shared, Turn::none(bucket), others, None);
             }
             pass(shared, turn, || None);
         }
