@@ -14,7 +14,7 @@
 **Fix.** `Update::lapse_fields` is the one place where stored fields lapse, for the gateway and the library. It stores only the header, and only if a field has ended, from the readers' reserve. A call that fails stores it by itself before it answers.
 A sweep removes the fields later, and a listing finds the living ones without reading the others. [The design](../fields-that-expire.md#one-mechanism-for-keys-and-fields) has the choices. No stored bytes have changed.
 
-The first sweeps showed one more fault. When the mender's reserve was used up, a removal that had borrowed from it failed its whole step, and so the reads and deletes that shared that. Now only the borrowers fail.
+The first sweeps showed one more fault. When the reserve that a removal may use had run out, its whole step failed, with the reads that shared it. Now the calls that may use a later reserve go on without it.
 
 **Cost.** A lapse takes one more write, the sweep's. A transaction across tags that finds one runs once more. `WATCH`, `TYPE`, `TTL` and `RENAME` of a hash with deadlines now depend on the time as its other commands do, which is one more round trip.
 

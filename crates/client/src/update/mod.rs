@@ -435,9 +435,9 @@ impl Update {
         matches!(self.run, Ok(_) | Err(MOVED)) && self.tier == Tier::Put
     }
 
-    /// Whether the last call made a change that may use no reserve beyond the mender's.
-    pub(crate) fn is_borrowing(&self) -> bool {
-        self.run.is_ok() && self.tier == Tier::Repair
+    /// The last reserve that the last call may use, whatever the others in its step do.
+    pub(crate) fn reserve_of_call(&self) -> Tier {
+        if self.run.is_ok() && !self.has_only_read { self.tier } else { Tier::Settle }
     }
 
     /// Whether some call has learnt of the time more than that a deadline is still ahead. Its answer may then be

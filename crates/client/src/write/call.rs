@@ -7,7 +7,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use fabric::Time;
-use layout::Bucket;
+use layout::{Bucket, Tier};
 use protocol::Rank;
 use replica::register::Committed;
 use replica::{Fault, Legacy, Retry, Step};
@@ -85,8 +85,8 @@ pub struct Call {
     pub run: Cell<Result<bool, Error>>,
     /// That run made a change which may not use the reserves.
     pub grows: Cell<bool>,
-    /// Its last run has [borrowed room](Update::borrow_room).
-    pub borrows: Cell<bool>,
+    /// The last reserve that its last run may use.
+    pub reserve: Cell<Tier>,
     /// It made no change but to delete expired keys.
     pub only_reads: Cell<bool>,
     /// A swap that carries the call's change has been sent, and is not known to have come to nothing.
@@ -128,7 +128,7 @@ impl Call {
             ceiling: Cell::new(None),
             run: Cell::new(Ok(false)),
             grows: Cell::new(false),
-            borrows: Cell::new(false),
+            reserve: Cell::new(Tier::Settle),
             only_reads: Cell::new(true),
             sent: Cell::new(false),
             obstacle: Cell::new(Error::Unavailable),
@@ -166,7 +166,7 @@ impl Call {
     pub fn note_run(&self, update: &mut Update, change: &mut Change) -> Result<bool, Error> {
         self.run.set(update.apply(&self.keys, self.needs, change));
         self.grows.set(update.has_grown());
-        self.borrows.set(update.is_borrowing());
+        self.reserve.set(update.reserve_of_call());
         self.saw_time.set(update.has_seen_time());
         self.only_reads.set(update.has_only_read);
         self.run.get()

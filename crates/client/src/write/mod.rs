@@ -277,10 +277,9 @@ async fn recover(
         .for_each(|call| shared.sweeps.want_until(call.deadline));
     let awaits_sweep = fault.is_drought();
     let has_quorum = matches!(fault, Fault::NoSpace { .. } | Fault::Revoked);
-    // Only the calls that borrow room depend on the mender's reserve. The reads and deletes beside them must not share their fate.
-    let is_for_borrower = matches!(&fault, Fault::NoSpace { demand, .. } if demand.tier == Tier::Repair)
-        && batch.iter().any(|call| call.borrows.get());
-    let lacks_room = |call: &Rc<Call>| call.grows.get() || (is_for_borrower && call.borrows.get());
+    // A call that may use a later reserve than the one that has run out must not share the fate of those that may not.
+    let spent = if let Fault::NoSpace { demand, .. } = &fault { demand.tier } else { Tier::Put };
+    let lacks_room = |call: &Rc<Call>| call.grows.get() || (spent > Tier::Put && call.reserve.get() <= spent);
     if awaits_sweep {
         // A post must be withdrawn meanwhile, or its write could not be refused.
         batch
@@ -304,9 +303,8 @@ async fn recover(
         Ok(()) => {}
         Err(error) => {
             let is_late = has_quorum && error == Error::Unavailable;
-            let may_go_on = |call: &Rc<Call>| {
-                error == Error::Full && is_for_borrower && !lacks_room(call) && !call.sent.get()
-            };
+            let is_for_some = error == Error::Full && batch.iter().any(lacks_room);
+            let may_go_on = |call: &Rc<Call>| is_for_some && !lacks_room(call) && !call.sent.get();
             let (others, failed): (Batch, Batch) = batch.drain(..).partition(may_go_on);
             failed.iter().for_each(|call| if is_late { call.time_out() } else { call.fail(error) });
             if !others.is_empty() {
