@@ -142,7 +142,7 @@ fn list(
         if !hash.has_ranks() {
             return at_once(&hash);
         }
-        let stretch = Stretch { values, ..Stretch::new(0..hash.count()?, form) };
+        let stretch = Stretch { field_values: values, ..Stretch::new(0..hash.count()?, form) };
         stretch.list(collection, move |collection, ranks| {
             Hash::open(collection, &[])?.pairs_at(ranks, values).map(items)
         })

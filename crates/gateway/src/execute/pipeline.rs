@@ -40,6 +40,7 @@ use crate::limits::backlog::Refused;
 use crate::limits::budget::RESERVE_BYTES;
 use crate::resp::reply::Reply;
 use crate::resp::request::is_of_skipped_watch;
+use crate::resp::switches::Switches;
 use crate::resp::words::footprint_bytes;
 use crate::stats::activity::Label;
 use crate::store::session::{Session, Tracking};
@@ -185,6 +186,22 @@ impl Pipeline {
         self.arrivals.front().is_some_and(|first| first.writes.is_some())
     }
 
+    /// Whether the first command has yet to run, and is in time for that.
+    pub fn is_next_tried(&self) -> bool {
+        self.overdue_count == 0 && self.waiting.front().is_some_and(|first| first.request.is_ok())
+    }
+
+    /// Whether the next turn may apply a write. To queue one in a transaction is not that.
+    pub fn will_write(&self) -> bool {
+        let Some(Ok(first)) = self.waiting.front().map(|first| &first.request) else { return false };
+        self.overdue_count == 0
+            && match first.command.action {
+                Action::Exec => self.transaction.queued().iter().any(|it| it.writes() == Some(true)),
+                _ if self.transaction.is_open() || first.writes().is_none() => false,
+                _ => self.arrivals.iter().any(|arrival| arrival.writes == Some(true)),
+            }
+    }
+
     /// Whether the first command is still to be run, and might do what its user may not. MULTI stands among refusals too.
     pub fn needs_rights_next(&self) -> bool {
         let first = self.waiting.front().and_then(|first| first.request.as_ref().ok());
@@ -308,9 +325,15 @@ impl Pipeline {
         self.waiting.push_back(Waiting::new(request));
     }
 
-    /// Nothing may be waiting, for the transaction changes at once.
-    pub fn push_refused(&mut self, refused: Refused, error: &Reply, tracking: Option<&Tracking>, now: Time) {
-        self.transaction.pass_over(&refused);
+    /// Nothing may be waiting, for the transaction changes at once. Returns what will not be switched.
+    pub fn push_refused(
+        &mut self,
+        refused: Refused,
+        error: &Reply,
+        tracking: Option<&Tracking>,
+        now: Time,
+    ) -> Switches {
+        let switches = self.transaction.pass_over(&refused);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);
             self.push(
@@ -321,6 +344,7 @@ impl Pipeline {
                 false,
             );
         }
+        switches
     }
 
     /// Refuses the large commands that wait, and a large transaction that is open. Returns whether a write was among them.
@@ -336,6 +360,7 @@ impl Pipeline {
                     Action::Keyed { .. } | Action::Local(_) | Action::Scripts | Action::Publish
                 )
                 && arrival.bytes > SMALL_REQUEST_BYTES
+                && Switches::of(&request.words).is_empty()
             {
                 refuses_write |= arrival.writes == Some(true);
                 *waiting = Waiting::new(Err(Reply::NO_MEMORY));
@@ -403,7 +428,8 @@ impl Pipeline {
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
-        let goes_to_pool = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let is_ordinary = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let goes_to_pool = is_ordinary && session.refused_switches.is_empty();
         let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
         let spare_calls = if std::mem::take(&mut self.is_cramped) || runs_alone {
             0
@@ -411,7 +437,7 @@ impl Pipeline {
             self.window.min(self.waiting.len()) - 1
         };
         self.calls_max = 1 + session.store.account.take_spare_calls(spare_calls);
-        let replies = if goes_to_pool && let count @ 1.. = self.leading_refusals() {
+        let replies = if is_ordinary && let count @ 1.. = self.leading_refusals() {
             Vec::from_iter(self.waiting.drain(..count).filter_map(|waiting| waiting.request.err()))
         } else if runs_alone && goes_to_pool && self.waiting[0].as_publish().is_some() {
             let commands = self.candidates(COMMANDS_MAX).map_while(Waiting::as_publish);
