@@ -25,24 +25,11 @@ use crate::api::handle::Client;
 use crate::api::server::Server;
 use crate::error::Error;
 use crate::into_bytes::IntoBytes;
-use crate::update::desk::{Start, Stop};
-use crate::update::{Update, WRONG_KIND};
+use crate::update::desk::Start;
+use crate::update::{Update, stop};
 
 /// A call holds up its server's thread, so it may read and write only this much.
 const CALL_BYTES_MAX: usize = 64 << 20;
-
-pub(crate) fn stop(error: types::Error) -> Stop<Error> {
-    Stop::Own(match error {
-        types::Error::Tree(error) => return Stop::Tree(error),
-        types::Error::WrongType => WRONG_KIND,
-        types::Error::NotANumber => Error::Invalid("a score must be a number"),
-        types::Error::Spent => {
-            Error::Invalid("one call may read 64 MiB of a collection; ask for less at a time")
-        }
-        types::Error::NoGroup => Error::Invalid("the stream has no such group"),
-        types::Error::Limit(text) | types::Error::Refused(text) => Error::Invalid(text),
-    })
-}
 
 impl Update {
     fn typed<T>(

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::Time;
-use futures::future::{select, try_join_all};
+use futures::future::{LocalBoxFuture, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, tag};
 use replica::{Claim, Retry};
@@ -74,7 +74,7 @@ async fn run(
             Box::pin(store_lapses(&hidden, &desk)).await?;
         }
         let (output, sequel) = ran?;
-        desk.unswept.take().into_iter().for_each(|key| sweep::summon(shared, key));
+        desk.unswept.take().into_iter().for_each(|key| sweep::summon(shared, key, remove_lapsed));
         let Some((setbacks, before)) = follow_up(&hidden, sequel) else { return Ok(output) };
         drop(output);
         keys = before.all_keys();
@@ -126,6 +126,13 @@ async fn prepare(
         };
     }
     Ok(None)
+}
+
+/// One step of a [`sweep`].
+fn remove_lapsed(shared: &Rc<Shared>, key: Bytes) -> LocalBoxFuture<'_, Result<bool, Error>> {
+    let (keys, until) = (vec![key.clone()], (shared.host().now() + shared.timeout, None));
+    let remove = move |update: &mut Update| update.remove_lapsed_fields(&key);
+    Box::pin(async move { update(shared, keys, Reading::all, until, remove).await? })
 }
 
 /// Has each hash in which the call has seen fields lapse store that, in a write of its own.

@@ -6,32 +6,30 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 
-use super::call;
+use crate::error::Error;
 use crate::shared::Shared;
-use crate::transaction::Reading;
-use crate::update::Update;
 
 /// Fields that lapse one after another then share a write.
 const DELAY: Duration = Duration::from_millis(20);
 /// After a failure, as in a full pool, no other sweep of that key begins for this long.
 const REST: Duration = Duration::from_millis(250);
 
-/// Starts one at `key`, unless this server has one there.
-pub fn summon(shared: &Rc<Shared>, key: Bytes) {
+pub type Step = for<'a> fn(&'a Rc<Shared>, Bytes) -> LocalBoxFuture<'a, Result<bool, Error>>;
+
+/// Starts one at `key`, unless this server has one there. Each `step` removes some fields, and says whether more are left.
+pub fn summon(shared: &Rc<Shared>, key: Bytes, step: Step) {
     if shared.stewards.sweeping.borrow_mut().insert(key.clone()) {
-        shared.spawn_awaited(sweep(shared.clone(), key));
+        shared.spawn_awaited(sweep(shared.clone(), key, step));
     }
 }
 
-async fn sweep(shared: Rc<Shared>, key: Bytes) {
+async fn sweep(shared: Rc<Shared>, key: Bytes, step: Step) {
     shared.host().sleep(DELAY).await;
     let mut outcome = Ok(true);
     while outcome == Ok(true) && !shared.outbox.closing.get() {
-        let (named, until) = (key.clone(), (shared.host().now() + shared.timeout, None));
-        let remove = move |update: &mut Update| update.remove_lapsed_fields(&named);
-        outcome =
-            Box::pin(call::update(&shared, vec![key.clone()], Reading::all, until, remove)).await.flatten();
+        outcome = step(&shared, key.clone()).await;
     }
     if outcome.is_err() {
         shared.host().sleep(REST).await;

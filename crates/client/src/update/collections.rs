@@ -23,6 +23,20 @@ const TOO_MUCH_CHANGE: Error = Error::Invalid(
 );
 const SHARED_NODES: Error = Error::Invalid("a large collection cannot be stored under a second key");
 
+/// How an error of a typed call ends the work on its collection.
+pub fn stop(error: types::Error) -> Stop<Error> {
+    Stop::Own(match error {
+        types::Error::Tree(error) => return Stop::Tree(error),
+        types::Error::WrongType => WRONG_KIND,
+        types::Error::NotANumber => Error::Invalid("a score must be a number"),
+        types::Error::Spent => {
+            Error::Invalid("one call may read 64 MiB of a collection; ask for less at a time")
+        }
+        types::Error::NoGroup => Error::Invalid("the stream has no such group"),
+        types::Error::Limit(text) | types::Error::Refused(text) => Error::Invalid(text),
+    })
+}
+
 /// What a run leaves for its call to do.
 pub enum Sequel {
     /// The run has changed nothing, and counts for nothing. The update is a copy of what it began with.

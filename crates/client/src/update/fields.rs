@@ -8,10 +8,9 @@ use std::rc::Rc;
 use bytes::Bytes;
 use types::{Hash, Result as Typed};
 
-use super::Update;
 use super::collection::{Collection, Stamp};
 use super::desk::Setback;
-use crate::api::typed::stop;
+use super::{Update, stop};
 use crate::error::Error;
 use crate::expiry::{Expiry, expiry_at_ms};
 

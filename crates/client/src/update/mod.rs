@@ -26,8 +26,8 @@ use protocol::{Generation, Rank, Timeline, View};
 use replica::{Blobs, Era, Node, PoolTime, Stamp};
 use smallvec::SmallVec;
 
-pub(crate) use self::collections::Sequel;
 pub use self::collections::WRONG_KIND;
+pub(crate) use self::collections::{Sequel, stop};
 use self::desk::Desk;
 pub use self::intents::Noted;
 pub(crate) use self::intents::{ShortValues, Staged, Wording, short_values};
