@@ -17,6 +17,9 @@ use crate::resp::words::{option_name, parse_integer};
 /// What one [replay] may use.
 const WORKSPACE_BYTES: usize = 64 << 20;
 
+/// What HPEXPIRETIME says of such a field. For an absent one it says -2.
+const NO_DEADLINE: i64 = -1;
+
 /// These need no look at their words. A command that is new to the pool is copied until it is listed here.
 static ALWAYS_REPEATED: LazyLock<HashSet<&str>> = LazyLock::new(|| NAMES.split(' ').collect());
 const NAMES: &str = "\
@@ -29,6 +32,13 @@ const NAMES: &str = "\
 
 /// A command that has written to keys which it names.
 pub struct Write(Manner);
+
+/// What a write removes: some fields of a key, or else all of it.
+#[derive(Clone)]
+pub struct Removal {
+    pub key: Bytes,
+    fields: Vec<Bytes>,
+}
 
 enum Manner {
     Repeated(Request),
@@ -87,9 +97,13 @@ impl Write {
         matches!(self.name(), "del" | "unlink" | "mset" | "setex" | "psetex") || self.as_put().is_some()
     }
 
-    /// Whether Redis sends such a write when a key or a field expires.
-    pub fn may_be_expiry(&self) -> bool {
-        matches!(self.name(), "del" | "unlink" | "hdel")
+    /// `None` unless Redis sends such a write when a key or some fields expire.
+    pub fn as_removal(&self) -> Option<Removal> {
+        match (self.name(), &self.request()?.words[1..]) {
+            ("del" | "unlink", [key]) => Some(Removal { key: key.clone(), fields: Vec::new() }),
+            ("hdel", [key, fields @ ..]) => Some(Removal { key: key.clone(), fields: fields.to_vec() }),
+            _ => None,
+        }
     }
 
     /// The value and the expiry, if it is a plain SET.
@@ -150,6 +164,20 @@ impl Replay<'_, '_> {
     /// The number of fields of a hash in which some expire. For any other key it is 0.
     pub fn fields(&mut self, key: &[u8]) -> u64 {
         hashes::count_if_expiring(self.0, key)
+    }
+
+    /// Whether all that it names is absent, or has a deadline of at most `by_ms`.
+    pub fn is_due(&mut self, Removal { key, fields }: &Removal, by_ms: u64) -> bool {
+        if !self.contains(key) || self.0.deadline_ms(key).is_some_and(|ms| ms <= by_ms) {
+            return true;
+        } else if fields.is_empty() {
+            return false;
+        }
+        let start = ["HPEXPIRETIME".into(), key.clone(), "FIELDS".into(), fields.len().to_string().into()];
+        let question = Request::new([&start, &fields[..]].concat()).expect("it is well formed");
+        let is_due =
+            |time: &Reply| matches!(*time, Reply::Integer(ms) if ms != NO_DEADLINE && ms <= by_ms as i64);
+        matches!(question.apply(self.0), Reply::Array(times) if times.iter().all(is_due))
     }
 
     fn has_one_result(&mut self, request: &Request) -> bool {

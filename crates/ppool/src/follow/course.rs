@@ -3,27 +3,18 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 
 use super::args::FollowArgs;
-use super::follower::{Follower, Goal};
+use super::ending::{Ending, Meeting, await_equality, await_last_write};
+use super::follower::Follower;
 use super::mirror::Mirror;
 use super::scanner::Scanner;
 use super::source::{Bookmark, Source};
 use super::tenure::{Abandoned, Tenure};
 use crate::say::say;
 use crate::stop::Stop;
-
-/// So long without a write shows that the writers have stopped.
-const QUIET: Duration = Duration::from_secs(1);
-/// It gives up once it has come no further for so long, or the writers have gone on.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// The first may find the writes that have no events.
-const COMPARISONS_MAX: u32 = 3;
-const STILL_WRITTEN: &str =
-    "it still takes writes, so the move has not ended; run this again, and stop its writers first";
 
 pub fn run(args: FollowArgs) -> Result<()> {
     follow(&args).with_context(|| format!("cannot follow {}", args.source))
@@ -35,13 +26,7 @@ struct Move<'a> {
     stop: Stop,
     /// The shards that have yet to catch up for the first time.
     behind: AtomicUsize,
-}
-
-/// How a shard has ended.
-struct Ending {
-    bookmark: Option<Bookmark>,
-    /// For the operator.
-    place: String,
+    meeting: Meeting,
 }
 
 fn follow(args: &FollowArgs) -> Result<()> {
@@ -62,7 +47,8 @@ fn follow(args: &FollowArgs) -> Result<()> {
     } else if !has_psync {
         tracing::info!("going by SCAN, DUMP and keyspace events; all keys are compared at the end");
     }
-    let course = Move { tenure: &tenure, stop: Stop::on_signals()?, behind: shards.len().into() };
+    let (behind, meeting) = (shards.len().into(), Meeting::of(shards.len()));
+    let course = Move { tenure: &tenure, stop: Stop::on_signals()?, behind, meeting };
     let follow = |source: &Source| {
         let ending = if has_psync {
             course.as_replica(source.clone(), bookmark.clone())
@@ -80,8 +66,8 @@ fn follow(args: &FollowArgs) -> Result<()> {
     });
     endings.sort_by_key(|ending| ending.as_ref().is_err_and(|error| error.is::<Abandoned>()));
     let endings = endings.into_iter().collect::<Result<Vec<_>>>()?;
-    tenure.end(endings[0].bookmark.clone().filter(|_| !state.is_in_cluster))?;
-    say!("stopped {}", Vec::from_iter(endings.into_iter().map(|it| it.place)).join(", "))
+    tenure.end(endings[0].bookmark().filter(|_| !state.is_in_cluster))?;
+    say!("stopped {}", Vec::from_iter(endings.iter().map(Ending::place)).join(", "))
 }
 
 impl Move<'_> {
@@ -95,9 +81,7 @@ impl Move<'_> {
             }
         }
         tracing::info!("stopping once the source's writes have ended, and the pool has them all");
-        follower.begin_to_stop();
-        await_last_write(&mut follower)?;
-        Ok(Ending { bookmark: follower.bookmark(), place: format!("at offset {}", follower.offset()) })
+        await_last_write(&mut follower, &self.meeting)
     }
 
     fn by_scans(&self, source: Source) -> Result<Ending> {
@@ -109,9 +93,7 @@ impl Move<'_> {
             }
         }
         tracing::info!("stopping once the source's writes have ended, and all keys are equal");
-        scanner.is_stopping = true;
-        await_equality(&mut scanner)?;
-        Ok(Ending { bookmark: None, place: format!("with {} keys compared", scanner.keys()) })
+        await_equality(&mut scanner, &self.meeting)
     }
 
     /// It says so only once all shards have.
@@ -120,75 +102,6 @@ impl Move<'_> {
         match self.behind.fetch_sub(count, Relaxed) - count {
             0 => say!("caught up with {}{place}", self.tenure.args.source),
             _ => Ok(()),
-        }
-    }
-}
-
-/// The pool equals the source if a comparison has found no difference, and no event has told of a write since before it began.
-fn await_equality(scanner: &mut Scanner) -> Result<()> {
-    for _ in 0..COMPARISONS_MAX {
-        let before = await_quiet(scanner)?;
-        let link = scanner.events.heard().linked_at;
-        let changed = scanner.compare()?;
-        if await_quiet(scanner)? == before && changed == Some(0) && link == scanner.events.heard().linked_at {
-            return Ok(());
-        }
-        tracing::info!(changed, "the source was not as it had been copied; comparing again");
-    }
-    bail!(STILL_WRITTEN)
-}
-
-/// Goes on until the source has told of no write for a while. Returns when the last was.
-fn await_quiet(scanner: &mut Scanner) -> Result<Option<Instant>> {
-    let (mut began, pongs) = (Instant::now(), scanner.events.heard().pongs);
-    loop {
-        let was_linked = scanner.is_linked();
-        scanner.advance()?;
-        let (is_linked, heard) = (scanner.is_linked(), scanner.events.heard());
-        let is_quiet = heard.written_at.is_none_or(|at| at.elapsed() >= QUIET);
-        if is_linked && is_quiet && heard.pongs >= pongs + 2 {
-            return Ok(heard.written_at);
-        } else if is_linked && !was_linked {
-            began = Instant::now();
-        }
-        ensure!(is_quiet || began.elapsed() < PATIENCE, STILL_WRITTEN);
-        let reason = scanner.primary.failure().unwrap_or("they do not arrive");
-        ensure!(
-            began.elapsed() < PATIENCE,
-            "the pool may lack its last writes, so the move has not ended: {reason}"
-        );
-    }
-}
-
-/// The primary is asked where it is, twice, with a while between. The pool equals it if it has come to the second place,
-/// and no client has written since the first. Keys go on expiring, so the two need not be the same.
-fn await_last_write(follower: &mut Follower) -> Result<()> {
-    let (mut earlier, began) = (reach_primary(follower)?, Instant::now());
-    loop {
-        while earlier.set_at.elapsed() < QUIET {
-            follower.advance()?;
-        }
-        let later = reach_primary(follower)?;
-        let Goal { position, .. } = &earlier;
-        if later.position.history == position.history && follower.written_until <= position.offset {
-            return Ok(());
-        }
-        ensure!(later.set_at < began + PATIENCE || earlier.set_at < began + QUIET, STILL_WRITTEN);
-        earlier = later;
-    }
-}
-
-/// Goes on until the pool has all writes that the primary has by now.
-fn reach_primary(follower: &mut Follower) -> Result<Goal> {
-    let mut moved_at = Instant::now();
-    loop {
-        if let Some(goal) = follower.reach_goal()? {
-            return Ok(goal);
-        } else if follower.advance()? {
-            moved_at = Instant::now();
-        } else if moved_at.elapsed() > PATIENCE {
-            let reason = follower.primary.failure().unwrap_or("they do not arrive");
-            bail!("the pool may lack its last writes, so the move has not ended: {reason}");
         }
     }
 }

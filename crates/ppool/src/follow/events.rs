@@ -20,8 +20,6 @@ use super::wire::{Reply, nonsense, number, put_command};
 /// A source may have been told to send either kind.
 const BY_KEY: &str = "__keyspace@";
 const BY_EVENT: &str = "__keyevent@";
-/// The source makes these by itself.
-const OF_TIME: [&[u8]; 2] = [b"expired", b"hexpired"];
 const PING_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -87,6 +85,8 @@ impl Events {
                 thread::sleep(PING_EVERY);
             }
         });
+        // The hash whose fields have just expired. If they were its last, a `del` follows at once.
+        let mut lapsed = None;
         loop {
             let Reply::Array(count) = connection.reply()? else { return Err(nonsense()) };
             let words = (0..count).map(|_| connection.reply()).collect::<io::Result<Vec<_>>>()?;
@@ -94,12 +94,16 @@ impl Events {
             match &words[..] {
                 [_, _, Reply::Bulk(channel), Reply::Bulk(message)] => {
                     let Some((key, event)) = event_in(channel, message) else { continue };
-                    heard.keys.insert(key);
-                    if !OF_TIME.contains(&event) {
-                        heard.written_at = Some(Instant::now());
+                    match event {
+                        b"hexpired" => lapsed = Some(key.clone()),
+                        b"del" if lapsed.as_ref() == Some(&key) => {}
+                        b"expired" => lapsed = None,
+                        _ => (lapsed, heard.written_at) = (None, Some(Instant::now())),
                     }
+                    heard.keys.insert(key);
                 }
                 [_, _] => {
+                    lapsed = None;
                     heard.pongs += 1;
                     heard.linked_at.get_or_insert_with(Instant::now);
                 }

@@ -9,7 +9,6 @@ use super::feed::{Event, Feed};
 use super::mirror::Mirror;
 use super::primary::Primary;
 use super::source::{Bookmark, Dump, Position, Source};
-use super::standings::Standing;
 use super::steps::STEP_KEYS;
 use super::units::Unit;
 
@@ -53,7 +52,7 @@ pub struct Follower<'a> {
     /// Its history is empty until the first snapshot is in.
     applied: Bookmark,
     /// No client of the source has written between this offset and `applied`. Keys may have expired.
-    pub written_until: u64,
+    written_until: u64,
     /// What stale keys will hold at an offset that is not behind.
     dumps: Option<(u64, Vec<Dump>)>,
     next_dump_at: Instant,
@@ -116,6 +115,11 @@ impl<'a> Follower<'a> {
         self.applied.position.offset
     }
 
+    /// Whether no client has written between a position that was reached during the stop, and where the pool is.
+    pub fn is_unwritten_since(&self, position: &Position) -> bool {
+        self.applied.position.history == position.history && self.written_until <= position.offset
+    }
+
     /// Every key has all writes before it.
     fn sound_offset(&self) -> u64 {
         self.mirror.standings.stale_since().unwrap_or(self.offset())
@@ -174,16 +178,21 @@ impl<'a> Follower<'a> {
         let count_max = if is_late { HURRY_UNITS_MAX } else { STEP_KEYS };
         let end_max = self.dumps.as_ref().map_or(u64::MAX, |&(offset, _)| offset);
         let (mut end, mut units, mut next) = (start, Vec::new(), Some(first));
+        let mut last_write_end = start;
         while let Some(unit) = next {
             end += unit.bytes;
             self.applied.database = unit.database;
-            if !self.may_be_expiry(&unit) {
-                self.written_until = end;
+            if !unit.writes.is_empty() {
+                last_write_end = end;
             }
             units.push(unit);
             next = (units.len() < count_max && end < end_max).then(|| self.feed.next_unit()).flatten();
         }
         units.retain(|unit| !unit.writes.is_empty());
+        // Only a stop needs to know, and it takes reads of the pool.
+        if !units.is_empty() && !(self.is_stopping && self.mirror.may_be_expiry(&units, &self.primary)?) {
+            self.written_until = last_write_end;
+        }
         let writes: usize = units.iter().map(|unit| unit.writes.len()).sum();
         self.is_hurrying =
             is_late && units.len() > if self.is_hurrying { STEP_KEYS } else { HURRY_UNITS_MIN };
@@ -198,12 +207,6 @@ impl<'a> Follower<'a> {
         self.tally.writes += writes;
         self.tally.lag = self.tally.lag.max(came_at.elapsed());
         Ok(())
-    }
-
-    /// Whether the source may have made all its writes by itself.
-    fn may_be_expiry(&self, unit: &Unit) -> bool {
-        unit.writes.iter().all(|write| write.may_be_expiry())
-            && unit.keys().all(|key| self.mirror.standings.of(key) != Standing::Sure)
     }
 
     /// Fetches stale keys, and stores them once their turn has come.

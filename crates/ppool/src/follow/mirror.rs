@@ -14,6 +14,7 @@ use super::cluster::Shard;
 use super::group::{Group, unrelated};
 use super::mark::Start;
 use super::names::{Databases, place_of};
+use super::primary::Primary;
 use super::snapshot::{Snapshot, delete_unless};
 use super::source::Dump;
 use super::standings::{Standing, Standings};
@@ -21,6 +22,8 @@ use super::tenure::Tenure;
 use super::units::Unit;
 use super::{repair, steps};
 
+/// Redis 6 tells only a time to live, so the same deadline comes out a little differently each time.
+pub const DEADLINE_NOISE_MS: u64 = 1000;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Mirror<'a> {
@@ -55,6 +58,26 @@ impl<'a> Mirror<'a> {
     /// The pool's time, by the earliest clock that may be right.
     pub fn unix_ms(&self) -> Result<u64> {
         self.tenure.crew.run(async |server| Ok(server.pool_time().earliest_ms()))
+    }
+
+    /// The source can have let a key or a field expire by now only if its deadline is no later than this.
+    pub fn due_by_ms(&self, primary: &Primary) -> Result<u64> {
+        Ok(primary.unix_ms().map_or_else(|| self.unix_ms(), Ok)? + DEADLINE_NOISE_MS)
+    }
+
+    /// Whether the source may have made all these writes by itself. They must be the next to be applied.
+    pub fn may_be_expiry(&self, units: &[Unit], primary: &Primary) -> Result<bool> {
+        let is_fleeting = |key: &Bytes| matches!(self.standings.of(key), Standing::Fleeting { .. });
+        let removals = units
+            .iter()
+            .flat_map(|unit| &unit.writes)
+            .map(|write| write.as_removal().filter(|removal| is_fleeting(&removal.key)));
+        let Some(removals) = removals.collect::<Option<Vec<_>>>() else { return Ok(false) };
+        let (due_by_ms, depth) = (self.due_by_ms(primary)?, self.tenure.depth);
+        self.tenure.crew.run(async move |server| {
+            let verdicts = stream::iter(removals).map(|removal| steps::is_due(&server, removal, due_by_ms));
+            Ok(verdicts.buffer_unordered(depth).all(std::future::ready).await)
+        })
     }
 
     /// A snapshot that is unfit changes nothing.

@@ -16,7 +16,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `course`, `follower` | Decide what comes next, say how far the pool is, and when the move is over. |
+//! | `course`, `follower`, `ending` | Decide what comes next, say how far the pool is, and check that the move is over. |
 //! | `mirror`, `standings`, `crew` | Keep the standing of each key, and share the work out. |
 //! | `snapshot`, `repair`, `steps`, `group` | Write to the pool. |
 //! | `mark`, `tenure`, `warden` | Say who may write to it, and stop all others. |
@@ -30,6 +30,7 @@ mod args;
 mod cluster;
 mod course;
 mod crew;
+mod ending;
 mod events;
 mod feed;
 mod follower;

@@ -23,11 +23,19 @@ pub struct Primary {
     /// If the last question has failed: when to ask again, and the reason.
     failure: Option<(Instant, String)>,
     slots_seen_at: Instant,
+    /// What its clock has last said, and when that answer came.
+    clock: Option<(u64, Instant)>,
 }
 
 impl Primary {
     pub fn of(source: Source) -> Primary {
-        Primary { source, connections: HashMap::new(), failure: None, slots_seen_at: Instant::now() }
+        Primary {
+            source,
+            connections: HashMap::new(),
+            failure: None,
+            slots_seen_at: Instant::now(),
+            clock: None,
+        }
     }
 
     /// `None` while it is out of reach.
@@ -59,6 +67,11 @@ impl Primary {
             it.ask(&address, |connection| connection.dump(&keys))
         })?;
         Ok(dumped.filter(|(state, _)| state.primary.is_none()).map(|(state, dumps)| (state.position, dumps)))
+    }
+
+    /// The time by its own clock, if it has told that.
+    pub fn unix_ms(&self) -> Option<u64> {
+        self.clock.map(|(ms, told_at)| ms + told_at.elapsed().as_millis() as u64)
     }
 
     /// Why it is out of reach, if it is.
@@ -93,7 +106,10 @@ impl Primary {
         for _ in 0..CHAIN_LENGTH_MAX {
             match self.ask(&address, |connection| connection.state_as(shard.as_deref()))? {
                 State { primary: next @ Some(_), .. } => address = next,
-                state => return Ok((address, state)),
+                state => {
+                    self.clock = state.unix_ms.map(|ms| (ms, Instant::now()));
+                    return Ok((address, state));
+                }
             }
         }
         bail!("its chain of replicas leads to no primary")

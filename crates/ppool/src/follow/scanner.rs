@@ -15,7 +15,7 @@ use rdb::{Dialect, Value};
 
 use super::events::Events;
 use super::follower::DUMPED_BYTES_PER_SECOND;
-use super::mirror::Mirror;
+use super::mirror::{DEADLINE_NOISE_MS, Mirror};
 use super::names::{OTHER_DATABASES, place_of};
 use super::primary::Primary;
 use super::repair::{leave_out, value_in};
@@ -24,14 +24,13 @@ use super::steps::STEP_KEYS;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const REPORT_EVERY: Duration = Duration::from_secs(5);
-/// Redis 6 tells only a time to live, so the same deadline comes out a little differently each time.
-const DEADLINE_NOISE_MS: u64 = 1000;
 
 /// What the pool has of a key.
 struct Copy {
     hash: u64,
     expires_at_ms: Option<u64>,
-    has_expiring_fields: bool,
+    /// The earliest deadline of its fields.
+    lapses_at_ms: Option<u64>,
     /// The last walk during which the source had it.
     walk: u64,
 }
@@ -221,11 +220,13 @@ impl<'a> Scanner<'a> {
     /// Stores those that differ from their copies. Returns how many of them time alone cannot have changed.
     fn copy(&mut self, dumps: Vec<Dump>) -> Result<usize> {
         let (mut differing, mut changed) = (Vec::new(), 0);
+        let due_by_ms = self.mirror.due_by_ms(&self.primary)?;
         for dump in dumps {
             let (old, new) = (self.copies.remove(&dump.key), self.read(&dump)?.map(|(_, copy)| copy));
             let gist = |copy: &Option<Copy>| copy.as_ref().map(|it| (it.hash, it.expires_at_ms));
             let is_different = gist(&old) != gist(&new);
-            changed += usize::from(is_different && !old.is_some_and(|old| old.may_become(new.as_ref())));
+            changed +=
+                usize::from(is_different && !old.is_some_and(|old| old.may_become(new.as_ref(), due_by_ms)));
             self.copies.extend(new.map(|copy| (dump.key.clone(), copy)));
             differing.extend(is_different.then_some(dump));
         }
@@ -244,11 +245,11 @@ impl<'a> Scanner<'a> {
             }
             _ => hasher.hash_one(payload),
         };
-        let has_expiring_fields = matches!(value, Value::ExpiringHash(_));
-        Ok(Some((
-            value,
-            Copy { hash, expires_at_ms: dump.expires_at_ms, has_expiring_fields, walk: self.walks },
-        )))
+        let lapses_at_ms = match &value {
+            Value::ExpiringHash(fields) => fields.iter().filter_map(|&(_, deadline_ms)| deadline_ms).min(),
+            _ => None,
+        };
+        Ok(Some((value, Copy { hash, expires_at_ms: dump.expires_at_ms, lapses_at_ms, walk: self.walks })))
     }
 
     /// `None` while the primary is out of reach. The next question then has another connection.
@@ -282,10 +283,11 @@ impl<'a> Scanner<'a> {
 
 impl Copy {
     /// Whether it can, with no client's write.
-    fn may_become(&self, new: Option<&Copy>) -> bool {
+    fn may_become(&self, new: Option<&Copy>, due_by_ms: u64) -> bool {
+        let is_due = |deadline_ms: Option<u64>| deadline_ms.is_some_and(|ms| ms <= due_by_ms);
         let is_near = |(old, new): (u64, u64)| old.abs_diff(new) < DEADLINE_NOISE_MS;
-        self.has_expiring_fields
-            || new.map_or(self.expires_at_ms.is_some(), |new| {
+        is_due(self.lapses_at_ms)
+            || new.map_or(is_due(self.expires_at_ms), |new| {
                 new.hash == self.hash && self.expires_at_ms.zip(new.expires_at_ms).is_some_and(is_near)
             })
     }

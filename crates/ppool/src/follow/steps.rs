@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use client::{Error, Server};
 use gateway::claim::Claim;
-use gateway::replay::{Replay, Write, replay};
+use gateway::replay::{Removal, Replay, Write, replay};
 
 use super::group::{Group, keys_of};
 use super::mark::Mark;
@@ -93,6 +93,17 @@ fn fitting(units: &[Unit]) -> usize {
         keys <= STEP_KEYS && bytes <= STEP_BYTES
     };
     units.iter().take_while(fits).count().max(1)
+}
+
+/// Whether all that a removal names has a deadline of at most `by_ms`, or is gone from the pool. In doubt it is not.
+pub async fn is_due(server: &Server, removal: Removal, by_ms: u64) -> bool {
+    let call = || {
+        let removal = removal.clone();
+        server.update([removal.key.clone()], move |update| {
+            replay(update, std::slice::from_ref(&removal.key), |pool| Ok(pool.is_due(&removal, by_ms)))
+        })
+    };
+    persist(call).await == Ok(Ok(true))
 }
 
 /// Repeats a call for as long as the pool says that it was not applied, and may be later.

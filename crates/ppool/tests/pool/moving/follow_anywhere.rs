@@ -1,5 +1,7 @@
 //! `follow` from a cluster, over TLS, and from a server that forbids `PSYNC`.
 
+use std::time::{Duration, Instant};
+
 use fabric::TlsFiles;
 use rustix::process::Signal;
 
@@ -86,6 +88,33 @@ fn a_cluster_is_followed_through_a_failover_and_the_flush_of_one_shard() {
 #[test]
 fn a_cluster_is_followed_without_psync_through_a_failover_and_the_flush_of_one_shard() {
     moves_in_from_a_cluster_through_a_failover(&["--without-psync"]);
+}
+
+/// The writer keeps one shard busy, and turns to the others only once those have long been quiet.
+#[test]
+fn a_shard_that_was_quiet_is_followed_until_all_are() {
+    let Some(mut pair) = any_pair() else { return };
+    let nodes = start_cluster(&mut pair);
+    for (seat, flags) in [("early", &[][..]), ("late", &["--without-psync", "--replace"])] {
+        let mut follower = pair.follow(flags);
+        let (mut sent_at, mut longest_rest, began) = (Instant::now(), Duration::ZERO, Instant::now());
+        tell_all(&nodes, &[words("INCR jobs")]);
+        follower.signal(Signal::TERM);
+        eventually("the writer has ended", || {
+            let (before, is_last) =
+                (std::mem::replace(&mut sent_at, Instant::now()), began.elapsed().as_secs() >= 3);
+            let sales = (0..20).filter(|_| is_last).map(|it| words(&format!("SET seat{it} {seat}")));
+            tell_all(&nodes, &Vec::from_iter(sales.chain([words("INCR jobs")])));
+            longest_rest = longest_rest.max(before.elapsed());
+            is_last
+        });
+        // On a busy machine the writer may really have stopped for a while.
+        if longest_rest < Duration::from_secs(1) {
+            follower.ends_with(0, "stopped");
+            let theirs = nodes[..3].iter().flat_map(|node| contents(&mut Redis::connect(node))).collect();
+            assert_same(contents(&mut pair.pool.redis()), theirs);
+        }
+    }
 }
 
 #[test]
@@ -184,6 +213,17 @@ fn a_server_without_psync_is_followed_by_its_events_and_through_a_broken_link() 
         follower.stop();
         pair.assert_equal_in(&["0", "3", "4", "12"]);
     }
+}
+
+/// Without events, only the comparisons can tell.
+#[test]
+fn the_comparison_does_not_take_a_deleted_key_for_one_that_has_expired() {
+    let Some(pair) = any_pair() else { return };
+    pair.theirs().pipeline((0..100).map(|at| words(&format!("SET voucher{at} 1 EX 86400"))));
+    let mut follower = pair.follow(&["--without-psync"]);
+    pair.tell("DEL voucher7");
+    follower.signal(Signal::TERM);
+    follower.ends_with(0, "comparing again");
 }
 
 #[test]

@@ -59,6 +59,38 @@ fn keys_that_keep_expiring_do_not_hold_a_stop_up() {
 }
 
 #[test]
+fn a_client_that_deletes_keys_long_before_their_deadline_holds_a_stop_up() {
+    let Some(pair) = any_pair() else { return };
+    pair.theirs().pipeline((0..10_000).map(|at| words(&format!("SET voucher{at} 1 EX 86400"))));
+    let (mut theirs, mut numbers) = (pair.theirs(), 0..);
+    pair.follow(&[]).fails_to_stop_beside(|| {
+        let voucher = format!("voucher{}", numbers.next().unwrap());
+        assert_eq!(theirs.call(&["GETDEL", &voucher]), Reply::text("1"));
+    });
+}
+
+#[test]
+fn a_client_that_deletes_fields_holds_a_stop_up_and_fields_that_expire_do_not() {
+    let Some(pair) = any_pair() else { return };
+    let (mut theirs, mut numbers) = (pair.theirs(), 0..);
+    if theirs.call(&["HPERSIST", "absent", "FIELDS", "1", "a"]).is_error("ERR unknown") {
+        return;
+    }
+    theirs.pipeline((0..10_000).map(|at| words(&format!("HSET vouchers f{at} 1"))));
+    pair.tell("HEXPIRE vouchers 86400 FIELDS 1 f9999, CONFIG SET notify-keyspace-events KEA");
+    pair.follow(&[]).fails_to_stop_beside(|| {
+        let field = format!("f{}", numbers.next().unwrap());
+        assert_eq!(theirs.call(&["HDEL", "vouchers", &field]), Reply::Integer(1));
+    });
+    for flags in [&["--replace"][..], &["--replace", "--without-psync"]] {
+        for (at, key) in (1..600).flat_map(|at| [(at, "holds".into()), (at, format!("hold{at}"))]) {
+            pair.tell(&format!("HSET {key} f{at} 1, HPEXPIRE {key} {} FIELDS 1 f{at}", at * 200));
+        }
+        pair.follow(flags).stop();
+    }
+}
+
+#[test]
 fn after_a_move_it_takes_no_snapshot_and_empties_no_pool() {
     let Some(mut pair) = any_pair() else { return };
     pair.tell("SET stock 100, RPUSH queue a, EXPIRE queue 9000");

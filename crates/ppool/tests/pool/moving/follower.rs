@@ -1,6 +1,7 @@
 //! A process of `follow`, for the tests of that.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -55,6 +56,23 @@ impl Follower {
         eventually("it has ended", || self.process.ended().unwrap().is_some());
         let log = fs::read_to_string(&self.log).unwrap();
         assert!(self.process.ended().unwrap().unwrap().code() == Some(code) && log.contains(words), "{log}");
+    }
+
+    /// Asks it to stop, and keeps calling `write` until it has ended. It must fail, unless the writer has really paused.
+    #[track_caller]
+    pub fn fails_to_stop_beside(mut self, mut write: impl FnMut()) {
+        let (mut sent_at, mut longest_rest) = (Instant::now(), Duration::ZERO);
+        write();
+        self.signal(Signal::TERM);
+        eventually("it has ended", || {
+            let before = std::mem::replace(&mut sent_at, Instant::now());
+            write();
+            longest_rest = longest_rest.max(before.elapsed());
+            self.process.ended().unwrap().is_some()
+        });
+        if longest_rest < Duration::from_secs(1) {
+            self.ends_with(2, "still takes writes");
+        }
     }
 
     pub fn signal(&mut self, signal: Signal) {
