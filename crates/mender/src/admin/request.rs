@@ -13,7 +13,8 @@ use crate::membership::requests::Request;
 /// Leaves a request for the leading mender, and returns once the map shows it.
 pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request) -> Result<(), Error> {
     let asked = find_map(&*host, addresses).await?;
-    let is_granted = |map: &Map| request.is_granted(&asked, map);
+    // A box that the mender cannot reach shows an older map, which may be as the request wants it by chance.
+    let is_granted = |map: &Map| map.version >= asked.version && request.is_granted(&asked, map);
     let mut map = asked.clone();
     let sealed = layout::seal(&request);
     if let Some(objection) = request.objection(&map) {

@@ -25,6 +25,24 @@ fn status_sees_past_the_leases_of_the_dead() {
     });
 }
 
+/// The box that is asked first keeps the map from before the cap, which looks just like the answer.
+#[test]
+fn an_old_map_is_not_taken_for_the_menders_answer() {
+    play(async |pool, _| {
+        let until = pool.world.now() + ms(20_000);
+        for node in [Role::Mender, Role::Meta].into_iter().flat_map(|role| pool.with_role(role)) {
+            pool.network.cut(Some(node.process.clone()), Some(pool.network.boxes[0].process()), until);
+        }
+        for bytes_per_s in [Some(1 << 20), None] {
+            ask(pool, Wish::Pace { bytes_per_s }).await?;
+            let shown = pool.map().map(|map| map.mending.bytes_per_s);
+            require(shown == Some(bytes_per_s), "the request was not granted")?;
+        }
+        pool.world.sleep(until - pool.world.now()).await;
+        Ok(())
+    });
+}
+
 #[test]
 fn check_goes_on_when_its_lease_is_revoked() {
     play(async |pool, _| {
