@@ -4,11 +4,28 @@
 
 use std::fmt;
 use std::rc::Rc;
+use std::sync::Mutex;
 
-use anyhow::{Error, anyhow};
-use fabric::{ConnectError, Host};
+use anyhow::Error;
+use fabric::{ConnectError, Host, PoolFile, tcp};
 use futures::future::join_all;
 use mender::admin::{self, BoxState, Status};
+
+/// The pool on which some work has failed since the last error was described.
+static SUSPECT: Mutex<Option<PoolFile>> = Mutex::new(None);
+
+/// The error itself stays as it is, for its type says whether to try again.
+pub fn note_failure_on(pool: PoolFile) {
+    *SUSPECT.lock().expect("a panic aborts") = Some(pool);
+}
+
+/// The words for an error that is about to be printed. They are [explained](explain) if it has come from work on a pool.
+pub fn describe(error: Error) -> String {
+    let Some(pool) = SUSPECT.lock().expect("a panic aborts").take() else { return format!("{error:#}") };
+    let explained =
+        tcp::block_on(async { anyhow::Ok(explain(&error, &tcp::host(&pool)?, &pool.addresses()).await) });
+    explained.unwrap_or_else(|_| format!("{error:#}"))
+}
 
 /// A box that does not serve.
 pub struct Trouble {
@@ -44,22 +61,22 @@ pub async fn troubles(host: &Rc<dyn Host>, status: &Status) -> Vec<Trouble> {
     join_all(out.map(|entry| examine(host, &entry.address))).await
 }
 
-/// Adds a line to `error` for each box that does not serve.
-pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) -> Error {
+/// The words of `error`, and a line for each box that does not serve.
+pub async fn explain(error: &Error, host: &Rc<dyn Host>, addresses: &[String]) -> String {
     // These are about a file, a pipe or an argument, and not about the pool.
     if error.is::<std::io::Error>() || matches!(error.downcast_ref(), Some(client::Error::Invalid(_))) {
-        return error;
+        return format!("{error:#}");
     }
     let (summary, troubles) = match admin::status(host.clone(), addresses).await {
         Ok(Status { catalog_failure: Some(failure), is_whole: false, .. }) => {
-            return anyhow!("{error:#}\n{failure}");
+            return format!("{error:#}\n{failure}");
         }
         Ok(status) => (format!("{error:#}"), troubles(host, &status).await),
         Err(_) => {
             let troubles = join_all(addresses.iter().map(|address| examine(host, address))).await;
             let answering = troubles.iter().filter(|it| it.error.is_none()).map(|it| &*it.address);
             if let Some(failure) = admin::catalog_failure(&**host, &Vec::from_iter(answering)).await {
-                return anyhow!("{error:#}\nno box serves\n{failure}");
+                return format!("{error:#}\nno box serves\n{failure}");
             }
             (format!("{error:#}\nno box serves{}", general_advice(&troubles)), troubles)
         }
@@ -69,8 +86,8 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
     lines.extend(admin::doubted_disks(&**host, addresses).await.iter().map(|doubt| format!("\n{doubt}")));
     let is_untold = !troubles.is_empty() && !summary.contains("no mender can be elected");
     match if is_untold { admin::deadlock(host.clone(), addresses).await } else { None } {
-        Some(deadlock) => anyhow!("{summary}{lines}\n{deadlock}"),
-        None => anyhow!("{summary}{lines}"),
+        Some(deadlock) => format!("{summary}{lines}\n{deadlock}"),
+        None => format!("{summary}{lines}"),
     }
 }
 

@@ -37,12 +37,11 @@ impl PoolPath {
         tcp::block_on(async { work(tcp::host(&pool)?, &pool.addresses()).await })
     }
 
-    /// Like `with_host`, for an operator's command: its error also says which boxes do not serve, and why.
+    /// Like `with_host`, for an operator's command: once its error is printed, that also says which boxes do not serve, and why.
     pub fn operate<T>(&self, work: impl AsyncFnOnce(Rc<dyn Host>, &[String]) -> Result<T>) -> Result<T> {
-        self.with_host(async |host, addresses| match work(host.clone(), addresses).await {
-            Err(error) => Err(diagnosis::explain(error, &host, addresses).await),
-            done => done,
-        })
+        let pool = self.load()?;
+        let outcome = tcp::block_on(async { work(tcp::host(&pool)?, &pool.addresses()).await });
+        outcome.inspect_err(|_| diagnosis::note_failure_on(pool))
     }
 
     pub fn with_server<T>(&self, work: impl AsyncFnOnce(Server) -> Result<T>) -> Result<T> {

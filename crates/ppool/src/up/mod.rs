@@ -162,7 +162,7 @@ async fn serve(args: &Args, directory: &Directory, supervisor: &Supervisor<'_>) 
         death = supervisor.failed_start(&plan) => return Err(death),
         () = sleep(args.wait) => {
             let late = anyhow!("the pool did not serve within {:?}; see the logs in {}, or give a longer --wait", args.wait, directory.join("logs").display());
-            return Err(explain(late, &tcp::host(&plan.pool)?, &plan.pool.addresses()).await);
+            return Err(anyhow!(explain(&late, &tcp::host(&plan.pool)?, &plan.pool.addresses()).await));
         }
     }
     let gateways: Vec<_> = plan.nodes(Role::Gateway).map(|node| node.addr.to_string()).collect();
