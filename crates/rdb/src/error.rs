@@ -21,6 +21,11 @@ pub enum Error {
     OtherCompression,
     #[error("this is an append-only file, whose commands cannot be imported; load it into Redis, and SAVE")]
     HasCommands,
+    /// It has early copies of their keys, and nothing tells whether the other shard's snapshot still has those.
+    #[error(
+        "the snapshot was saved while its shard was receiving hash slots; save all shards again once the resharding has ended"
+    )]
+    AmidResharding,
     #[error("a value needs more memory than it may have")]
     TooLarge,
     #[error(transparent)]

@@ -28,7 +28,7 @@ pub fn patch(key: &[u8], former: Option<Former>, new: &Value, send: &mut dyn FnM
     if former.is_some_and(|former| out.amend(former, new)) {
         return;
     }
-    let empty = match new {
+    let mut start = match new {
         Value::String(string) => return out.one("SET", &[string]),
         Value::List(_) => Value::List(Vec::new()),
         Value::Set(_) => Value::Set(Vec::new()),
@@ -38,12 +38,16 @@ pub fn patch(key: &[u8], former: Option<Former>, new: &Value, send: &mut dyn FnM
         Value::Foreign(kind) | Value::TooLarge(kind) => unreachable!("a pool has no such {kind}"),
     };
     out.one("DEL", &[]);
-    if matches!(new, Value::Stream(_)) {
+    if let Value::Stream(log) = new {
         // The one way to make a stream without an entry that leaves no trace.
         out.group("CREATE", &[b"", b"0", b"MKSTREAM"]);
         out.group("DESTROY", &[b""]);
+        if let Some(ahead) = log.pending_ahead() {
+            assert!(out.stream(&Log::default(), &ahead, true), "it has no entries");
+            start = Value::Stream(ahead);
+        }
     }
-    assert!(out.amend(Former { value: &empty, overlap: (0, 0) }, new), "anything can be made from nothing");
+    assert!(out.amend(Former { value: &start, overlap: (0, 0) }, new), "anything can be made from nothing");
 }
 
 struct Out<'a> {
@@ -92,7 +96,7 @@ impl Out<'_> {
     fn amend(&mut self, Former { value, overlap }: Former, new: &Value) -> bool {
         match (value, new) {
             (Value::List(old), Value::List(new)) => return self.list(old, new, overlap),
-            (Value::Stream(old), Value::Stream(new)) => return self.stream(old, new),
+            (Value::Stream(old), Value::Stream(new)) => return self.stream(old, new, false),
             (Value::Set(old), Value::Set(new)) => {
                 let (changed, gone) = compare(old, new, |member| member);
                 self.many("SADD", &[], changed.map(|member| [member]));
@@ -141,8 +145,9 @@ impl Out<'_> {
     }
 
     /// An id can be claimed only while it has its entry. So entries come first and go last, and a pending id whose entry has
-    /// been deleted gets one for that time.
-    fn stream(&mut self, old: &Log, new: &Log) -> bool {
+    /// been deleted gets one for that time. Above the last id that `may_be_ahead` only if no entry stays, for XSETID goes
+    /// below an id that was trimmed, but not below one that was deleted.
+    fn stream(&mut self, old: &Log, new: &Log, may_be_ahead: bool) -> bool {
         fn by_id(log: &Log) -> BTreeMap<Id, Option<&Entry>> {
             log.entries.iter().map(|entry| (entry.id, Some(entry))).collect()
         }
@@ -153,7 +158,10 @@ impl Out<'_> {
         let is_at_hand = |(id, entry): (&Id, &Option<&Entry>)| {
             before.get(id).is_some_and(|it| entry.is_none() || it == entry)
         };
-        if new.history.last_id < old.history.last_id || !needed.range(..=old.history.last_id).all(is_at_hand)
+        let is_ahead = needed.last_key_value().is_some_and(|(id, _)| *id > new.history.last_id);
+        if (is_ahead && !may_be_ahead)
+            || new.history.last_id < old.history.last_id
+            || !needed.range(..=old.history.last_id).all(is_at_hand)
         {
             return false;
         }
@@ -246,6 +254,19 @@ fn claims<'a>(old: Option<&Group>, new: &'a Group) -> Vec<&'a Pending> {
 }
 
 impl Log {
+    /// An empty stream with just those pending ids that XSETID has left above the last id, if there are any.
+    fn pending_ahead(&self) -> Option<Log> {
+        let is_ahead = |pending: &Pending| pending.id > self.history.last_id;
+        self.groups.iter().any(|group| pending_in(Some(group)).into_values().any(is_ahead)).then(|| {
+            let mut groups = self.groups.clone();
+            for group in &mut groups {
+                group.progress.entries_read = None;
+                group.consumers.iter_mut().for_each(|(_, pending)| pending.retain(is_ahead));
+            }
+            Log { groups, ..Log::default() }
+        })
+    }
+
     fn group(&self, name: &[u8]) -> Option<&Group> {
         self.groups.iter().find(|group| group.name == name)
     }

@@ -131,7 +131,7 @@ impl<R: Read> Reader<R> {
                     templates.insert(input.length()?, input.whole(|it| it.each(Input::string))?);
                 }
                 NEVER_EVICTED if !*is_valkey => {}
-                KEY_METADATA if *is_valkey => _ = (input.string()?, input.each(|it| it.skip_lengths(2))?),
+                KEY_METADATA if *is_valkey => return Err(Error::AmidResharding),
                 KEY_METADATA => {
                     _ = input.each(|it| it.array::<4>().and_then(|_class| it.skip_module_data()))?
                 }

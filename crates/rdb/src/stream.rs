@@ -34,7 +34,7 @@ pub struct Log {
     pub(crate) groups: Vec<Group>,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Group {
     pub name: Word,
     pub progress: Progress,
