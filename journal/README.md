@@ -116,6 +116,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [A mirror sends commands, under a mark](mirror.md)
 - [Following Redis, and its snapshots](following-redis.md)
 - [`follow` trusted too much](follow-trusts-less.md)
+- [A command exits with 0 only by a check of its result](tools-check-their-results.md)
 - [Moving in from a cluster, over TLS, and without PSYNC](moving-in-from-anywhere.md)
 - [Upgrading by copying keys](upgrade.md)
 - [Reading format 6 for an upgrade](reading-format-6.md)

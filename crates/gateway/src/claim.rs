@@ -76,7 +76,7 @@ pub(crate) async fn keep_breaking(
 }
 
 /// Breaks a claim that was made before this time.
-async fn break_before(server: &Server, written_ms: u64) -> Result<(), Error> {
+pub async fn break_before(server: &Server, written_ms: u64) -> Result<(), Error> {
     let is_untrue = move |claim: &Claim| !claim.is_broken && claim.since_ms <= written_ms;
     if !Claim::fetch(server).await?.as_ref().is_some_and(is_untrue) {
         return Ok(());

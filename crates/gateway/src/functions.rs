@@ -191,3 +191,25 @@ impl Libraries {
         }
     }
 }
+
+/// The key of the setting that holds all libraries.
+pub fn libraries_key() -> Bytes {
+    Libraries::key()
+}
+
+/// The setting with the libraries of both values. One of the `added` takes the place of another of its name. The error says
+/// why they cannot be together.
+pub fn merge_libraries(own: &Bytes, added: &Bytes) -> Result<Bytes, String> {
+    let merge = || {
+        let added = Libraries::parse(added);
+        let removals = added.all()?.iter().map(|library| (library, None));
+        let additions = added.all()?.iter().map(|library| (library, Some(library)));
+        removals.chain(additions).try_fold(own.clone(), |value, (library, new)| {
+            Libraries::parse(&value).encode_with(library.name.as_bytes(), new)
+        })
+    };
+    merge().map_err(|reply| match reply {
+        Reply::Error(text) => text.to_string(),
+        other => format!("{other:?}"),
+    })
+}

@@ -51,8 +51,10 @@ mod users;
 mod worker;
 
 pub use crate::args::{Args, Order};
+pub use crate::commands::expiry::DEADLINE_MS_MAX;
 pub use crate::commands::info::resident_bytes;
 pub use crate::execute::helper_job::run_helper;
+pub use crate::functions::{libraries_key, merge_libraries};
 pub use crate::helpers::HELPER_COMMAND;
 pub use crate::listen::listener::run;
 pub use crate::listen::service::Service;
@@ -61,6 +63,7 @@ pub use crate::patience::parting::Close;
 #[cfg(fuzzing)]
 pub use crate::pubsub::mesh::garbage::hear_garbage;
 pub use crate::resp::glob::Glob;
+pub use crate::setting::outlast_leases;
 pub use commands::replay;
 pub use stats::metrics;
 

@@ -14,6 +14,14 @@ use crate::options::patiently;
 
 pub const OVERTAKEN: &str = "another upgrade has begun meanwhile; run only one at a time";
 
+const PREFIX: &str = "ppool-upgrade-";
+
+/// Whether a name of database 0 is that of a mark.
+pub fn is_mark(name: &[u8]) -> bool {
+    name.strip_prefix(PREFIX.as_bytes())
+        .is_some_and(|id| id.len() == 16 && id.iter().all(u8::is_ascii_hexdigit))
+}
+
 pub struct Mark {
     pub key: Bytes,
     run: Bytes,
@@ -29,7 +37,7 @@ impl Mark {
             server.node().geometry.seed >> 32
         ))?;
         Ok(Mark {
-            key: format!("ppool-upgrade-{old_pool:016x}").into(),
+            key: format!("{PREFIX}{old_pool:016x}").into(),
             run: format!("unfinished run {:016x}", rand::random::<u64>()).into(),
             _lock: UnixListener::bind_addr(&name).context(
                 "another upgrade of this pool runs on this machine, or is paused; let it end, or kill it",

@@ -1,6 +1,7 @@
 //! One pass over a partition as it was at a cut. It hands over all buckets that have keys, or those that have changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use fabric::Time;
@@ -40,6 +41,7 @@ pub struct Walk<'a> {
     is_from_nothing: bool,
     /// How many slots the next page reads: about twice as many as the last has had use for.
     length: u32,
+    damaged: Option<&'a Mutex<BTreeSet<Bytes>>>,
 }
 
 impl<'a> Reader<'a> {
@@ -57,11 +59,18 @@ impl<'a> Reader<'a> {
             marks: None,
             is_from_nothing: true,
             length: 256,
+            damaged: None,
         }
     }
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
+    /// The same walk without the `damaged` collections. It adds each that turns out to lack a part, and goes on, though it may
+    /// have handed over some of its pieces.
+    pub fn leaving_out(self, damaged: &'a Mutex<BTreeSet<Bytes>>) -> Walk<'a> {
+        Walk { damaged: Some(damaged), ..self }
+    }
+
     /// Hands `take` the keys of up to `depth` buckets, and fails if that returns false. A collection comes as its
     /// pieces, one after another. Returns whether there are more.
     pub async fn take(
@@ -70,9 +79,19 @@ impl Walk<'_> {
         mut take: impl AsyncFnMut(Bytes, Item) -> bool,
     ) -> Result<bool, ExportError> {
         let Some(page) = self.page(depth).await? else { return Ok(false) };
+        let damaged = || self.damaged.map(|it| it.lock().expect("a panic ends the process"));
         for (key, item) in page.buckets.into_iter().flat_map(|bucket| bucket.items) {
             let goes_on = match item.kind {
-                ValueKind::COLLECTION => Box::pin(self.reader.collection(key, item, &mut take)).await?,
+                ValueKind::COLLECTION if damaged().is_some_and(|it| it.contains(&key)) => true,
+                ValueKind::COLLECTION => {
+                    match (Box::pin(self.reader.collection(key.clone(), item, &mut take)).await, damaged()) {
+                        (Err(Error::Corrupt), Some(mut damaged)) => {
+                            damaged.insert(key);
+                            true
+                        }
+                        (outcome, _) => outcome?,
+                    }
+                }
                 _ => take(key, item).await,
             };
             if !goes_on {

@@ -17,7 +17,8 @@ use super::{CROWDED, MOVED, Update};
 use crate::error::Error;
 use crate::types::{CALL_KEYS_MAX, TAG_VALUE_BYTES_MAX};
 
-const TAG_BUCKET_FULL: Error = Error::Invalid(
+/// What a write ends with that only a delete of its key can make room for.
+pub const TAG_BUCKET_FULL: Error = Error::Invalid(
     "the keys that a {tag} had before it overflowed hold at most 16 MiB together; delete this one and store it again, \
      which frees it of that limit",
 );

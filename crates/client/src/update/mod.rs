@@ -6,7 +6,7 @@ pub(crate) mod desk;
 mod intents;
 pub(crate) mod large_tags;
 mod layers;
-mod limits;
+pub(crate) mod limits;
 pub(crate) mod node_cache;
 mod overflow;
 mod span;

@@ -12,7 +12,7 @@ use crate::resp::reply::{Answer, Reply, integer, quoted};
 use crate::resp::words::{lowercase, option_name, up_to_zero};
 
 /// In the year 6429, and well within the 48 bits that the pool keeps of a deadline.
-const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
+pub const DEADLINE_MS_MAX: i64 = (1 << 47) - 1;
 pub const TOO_LATE: Reply = Reply::fixed_error("ERR invalid expire time: it is after the year 6429");
 
 #[derive(Clone, Copy, PartialEq)]

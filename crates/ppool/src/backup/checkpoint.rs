@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::file::Entry;
 use super::source::Source;
 use crate::options::patiently;
+use crate::role::Role;
 
 /// So many of the keys that are passed over are looked for in the pool.
 const SAMPLES: u64 = 256;
@@ -34,8 +35,8 @@ impl Checkpoint {
         Ok(Checkpoint { path: file.with_added_extension("progress"), identity })
     }
 
-    /// How many of the file's first keys an earlier run has stored, but for the [large collections](super::collections) among
-    /// them, which each run stores at its end.
+    /// How many of the file's first keys an earlier run has stored, but for the [large collections](super::collections) and
+    /// settings among them, which each run stores at its end.
     pub async fn load(&self, server: &Server, source: &Source) -> Result<u64> {
         const ADVICE: &str = "so nothing was imported; run it without --resume";
         let saved = fs::read(&self.path).ok().and_then(|text| serde_json::from_slice(&text).ok());
@@ -45,7 +46,8 @@ impl Checkpoint {
                 format!("{} shows no import of this file into this pool, {ADVICE}", self.path.display())
             })?;
         let passed = source.entries()?.take(stored as usize);
-        let done = passed.filter(|entry| !entry.as_ref().is_ok_and(Entry::is_partial));
+        let is_stored_last = |entry: &Entry| entry.is_partial() || Role::of(&entry.key) == Role::Setting;
+        let done = passed.filter(|entry| !entry.as_ref().is_ok_and(is_stored_last));
         for entry in done.step_by((stored / SAMPLES + 1) as usize) {
             let entry = entry?;
             ensure!(

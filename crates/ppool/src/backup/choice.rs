@@ -6,17 +6,18 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use client::{Database, Server};
+use client::Server;
 use futures::{StreamExt, TryStreamExt, stream};
 use gateway::Glob;
 
 use super::calls::{CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX};
 use super::file::Entry;
 use crate::options::{patiently, progress};
+use crate::role::Role;
 
 const KEYS_PER_PAGE: usize = 512;
 
-/// Without a pattern it has all keys.
+/// Without a pattern it has all keys but the marks.
 #[derive(Default)]
 pub struct Choice {
     globs: Vec<Glob>,
@@ -35,8 +36,11 @@ impl Choice {
 
     /// A pattern is for the names in all databases. The pool's own settings, such as its users, match none.
     pub fn has(&self, key: &[u8]) -> bool {
-        let matches = |(_, name)| self.globs.iter().any(|glob| glob.matches(name));
-        self.globs.is_empty() || Database::of(key).is_some_and(matches)
+        match Role::of(key) {
+            Role::Data(_, name) => self.globs.is_empty() || self.globs.iter().any(|glob| glob.matches(name)),
+            Role::Setting => self.globs.is_empty(),
+            Role::Mark => false,
+        }
     }
 
     /// Deletes the pool's keys that are chosen, but not among the `kept`. Returns their number.

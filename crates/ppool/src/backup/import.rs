@@ -20,12 +20,14 @@ use super::checkpoint::Checkpoint;
 use super::choice::{self, Choice};
 use super::collections::import_large;
 use super::file::Entry;
+use super::rounds::Incomplete;
 use super::series::Moment;
 use super::source::Source;
 use super::store::{Manner, store};
-use super::survey;
+use super::{settings, survey};
 use crate::job::{Job, aside};
 use crate::options::{on_own_server, patiently};
+use crate::role::Role;
 use crate::say::say;
 
 /// The keys are sorted in windows of so many batches for each thread.
@@ -72,14 +74,24 @@ pub fn import(flags: ImportArgs) -> Result<()> {
     })?;
     load(&args, &source, count, Some(checkpoint), skipped, None)?;
     if delete_others {
-        let kept = choice::names(source.entries()?)?;
+        let mut kept = choice::names(source.entries()?)?;
+        kept.extend(source.damaged());
         let deleted = args.pool.with_server(async |server| source.choice.delete_others(&server, &kept).await);
         say!("deleted {} other keys", deleted.context("not all other keys were deleted; run it again")?)?;
     }
-    Ok(())
+    let is_whole = Incomplete::unless_none(&source.damaged(), "the backup has only given the other keys");
+    if !source.settings.is_empty() {
+        let stored = args.pool.with_server(async |server| settings::import(&server, &source.settings).await);
+        if let (Err(error), Err(_)) = (&is_whole, &stored) {
+            tracing::error!("{error}");
+        }
+        stored?;
+    }
+    Ok(is_whole?)
 }
 
-/// Stores the `count` keys of a file, but for the first few if it has `resumed` after them.
+/// Stores the `count` keys of a file, but for its settings, and for the first few if it has `resumed` after them. Only `follow`
+/// has a `curfew`.
 pub fn load(
     args: &Args,
     source: &Source,
@@ -93,6 +105,11 @@ pub fn load(
         let boxes = server.node().map().members().count();
         let (threads, depth) = args.threads_and_depth(count - skipped, boxes, CALLS_IN_FLIGHT_MAX);
         let spare_level = survey::make_ready(&server, source, depth).await?;
+        if curfew.is_none() {
+            // The pool will be no mere copy, so no `follow` may undo this.
+            let now_ms = server.latest_ms();
+            patiently(|| gateway::claim::break_before(&server, now_ms)).await?;
+        }
         let (job, expired) = (Job::new("importing", Some(count)), Default::default());
         Ok(Import { source, pool, checkpoint, curfew, job, skipped, threads, depth, spare_level, expired })
     })?;
@@ -207,7 +224,7 @@ impl Import<'_> {
         }
         if has_expired {
             self.expired.fetch_add(1, Relaxed);
-        } else if !entry.is_partial() {
+        } else if !entry.is_partial() && Role::of(&entry.key) != Role::Setting {
             store(server, entry, Manner::Replace).await.with_context(name)?;
         }
         Ok(())

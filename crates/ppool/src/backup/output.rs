@@ -12,6 +12,7 @@ use rdb::{Dialect, Value};
 use types::Collection;
 
 use super::file::{self, Block, Entry};
+use crate::role::Role;
 
 /// A thread takes its turn at the file once it has so much.
 const SHARE_BYTES: usize = 256 << 10;
@@ -46,7 +47,11 @@ impl<'a> Output<'a> {
 
     /// A snapshot has no place for the pool's settings.
     pub fn takes(&self, key: &[u8]) -> bool {
-        matches!(self, Output::Own(_)) || Database::of(key).is_some()
+        match Role::of(key) {
+            Role::Data(..) => true,
+            Role::Setting => matches!(self, Output::Own(_)),
+            Role::Mark => false,
+        }
     }
 
     /// Returns who can load the file, unless that is whoever it is meant for.
@@ -63,6 +68,9 @@ impl<'a> Output<'a> {
 
 impl Share<'_, '_> {
     pub fn add(&mut self, record: Entry) -> Result<()> {
+        if !self.output.takes(&record.key) {
+            return Ok(());
+        }
         self.bytes += record.bytes();
         self.gather(record)?;
         if self.bytes < SHARE_BYTES { Ok(()) } else { self.write() }
@@ -77,6 +85,10 @@ impl Share<'_, '_> {
             ValueKind::STRING => Value::String(record.value.to_vec()),
             ValueKind::HASH => Value::of_flat_hash(&record.value),
             _ => {
+                if record.begins_key() {
+                    // Those of a damaged one have no end.
+                    self.pieces.clear();
+                }
                 self.pieces.push(record.value.clone());
                 if !Assembler::is_last(&record.value) {
                     return Ok(());

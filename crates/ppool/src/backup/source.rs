@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 
 use super::choice::Choice;
 use super::file::{self, Entry};
@@ -24,6 +25,8 @@ pub struct Source {
     pub is_from_redis: bool,
     /// Some collection has several [pieces](super::collections).
     pub has_large_collections: bool,
+    /// The records of the pool's settings, which are stored after all others.
+    pub settings: Vec<Entry>,
     /// A key that has expired deletes the pool's key of that name.
     pub replaces_with_expired: bool,
 }
@@ -61,6 +64,7 @@ impl Source {
             has_checksum: true,
             is_from_redis: false,
             has_large_collections: false,
+            settings: Vec::new(),
             replaces_with_expired: false,
         }
     }
@@ -68,6 +72,11 @@ impl Source {
     /// The instant of a backup.
     pub fn moment(&self) -> Option<Moment> {
         if let Input::Backup(restore) = &self.input { Some(restore.moment()) } else { None }
+    }
+
+    /// The chosen collections that a backup lacks parts of. It knows them after one pass.
+    pub fn damaged(&self) -> Vec<Bytes> {
+        if let Input::Backup(restore) = &self.input { restore.damaged() } else { Vec::new() }
     }
 
     /// Tells one file from another. Nearly all end with a checksum, and for the others it goes by when they were written.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use client::internal::expiry_at_ms;
+use client::internal::{TAG_BUCKET_FULL, expiry_at_ms};
 use client::{Server, Update, ValueKind};
 
 use super::file::Entry;
@@ -21,9 +21,14 @@ pub async fn store(server: &Server, entry: &Entry, manner: Manner) -> Result<(),
 }
 
 async fn store_by_put(server: &Server, entry: &Entry, manner: Manner) -> Result<(), client::Error> {
-    let began = Instant::now();
+    let (began, mut has_deleted) = (Instant::now(), false);
     loop {
         match patiently(|| put(server, entry, manner)).await {
+            Err(TAG_BUCKET_FULL)
+                if manner == Manner::Replace && !std::mem::replace(&mut has_deleted, true) =>
+            {
+                patiently(|| server.delete(entry.key.clone())).await?;
+            }
             // Its bucket is full, for the pool had keys of its own there. The refusal has asked for a larger index.
             Err(client::Error::Invalid(_)) if began.elapsed() < survey::GROWTH_PATIENCE * 2 => {
                 tokio::time::sleep(Duration::from_millis(200)).await;

@@ -18,6 +18,7 @@ use replica::Lease;
 use super::file::Entry;
 use super::source::Source;
 use crate::options::patiently;
+use crate::role::Role;
 use crate::say::say;
 
 /// An index that has not changed for so long is not going to.
@@ -120,13 +121,14 @@ pub fn name_unfit_keys(source: &mut Source, may_leave_out: bool) -> Result<u64> 
         }
         *counts.borrow_mut().entry(kind).or_default() += 1;
     };
-    let (mut count, mut has_large_collections) = (0, false);
+    let (mut count, mut has_large_collections, mut settings) = (0, false, Vec::new());
     for entry in source.sift(&leave)? {
         let entry = entry?;
         count += u64::from(entry.begins_key());
         has_large_collections |= entry.is_partial();
+        settings.extend((Role::of(&entry.key) == Role::Setting).then_some(entry));
     }
-    source.has_large_collections = has_large_collections;
+    (source.has_large_collections, source.settings) = (has_large_collections, settings);
     unsaid.take().map_or(Ok(()), Err)?;
     let counts = Vec::from_iter(counts.take().into_iter().map(|(kind, count)| format!("{kind}: {count}")));
     ensure!(

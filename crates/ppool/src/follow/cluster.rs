@@ -25,7 +25,9 @@ pub struct Shard {
 /// One line of `CLUSTER NODES`.
 struct Node<'a> {
     id: &'a str,
+    /// By its host name, if it announces one.
     address: String,
+    by_ip: Option<String>,
     flags: Vec<&'a str>,
     primary: &'a str,
     slots: &'a [&'a str],
@@ -41,12 +43,16 @@ impl<'a> Node<'a> {
         let [id, place, flags, primary, _, _, _, _, slots @ ..] = words else { return Err(nonsense()) };
         let (address, rest) = place.split_once('@').unwrap_or((place, ""));
         let (ip, port) = address.rsplit_once(':').ok_or_else(nonsense)?;
-        let host = [rest.split(',').nth(1).unwrap_or(""), ip].into_iter().find(|it| !it.is_empty());
-        let address = match host.unwrap_or(asked_host) {
+        let at = |host: &str| match host {
             host if host.contains(':') && !host.starts_with('[') => format!("[{host}]:{port}"),
             host => format!("{host}:{port}"),
         };
-        Ok(Node { id, address, flags: flags.split(',').collect(), primary, slots })
+        let by_ip = at(if ip.is_empty() { asked_host } else { ip });
+        let (address, by_ip) = match rest.split(',').nth(1).filter(|name| !name.is_empty()) {
+            Some(name) => (at(name), Some(by_ip)),
+            None => (by_ip, None),
+        };
+        Ok(Node { id, address, by_ip, flags: flags.split(',').collect(), primary, slots })
     }
 
     fn slots(&self) -> io::Result<Vec<bool>> {
@@ -67,12 +73,18 @@ fn lines(table: &str) -> Vec<Vec<&str>> {
 }
 
 /// The shards in the answer to `CLUSTER NODES` of the node at `address`, in the order of their slots.
-pub fn shards(table: &str, address: &str) -> io::Result<Vec<Arc<Shard>>> {
+///
+/// That lists a node's host name even if the cluster tells its clients to use addresses, so it takes the one that `answers`.
+pub fn shards(table: &str, address: &str, answers: impl Fn(&str) -> bool) -> io::Result<Vec<Arc<Shard>>> {
     let (lines, host) = (lines(table), address.rsplit_once(':').map_or(address, |(host, _)| host));
     let nodes = lines.iter().map(|words| Node::of(words, host)).collect::<io::Result<Vec<_>>>()?;
+    let address_of = |node: &Node| match &node.by_ip {
+        Some(by_ip) if !answers(&node.address) && answers(by_ip) => by_ip.clone(),
+        _ => node.address.clone(),
+    };
     let shard = |primary: &Node| {
         let replicas = nodes.iter().filter(|it| it.primary == primary.id && !it.flags.contains(&"noaddr"));
-        let nodes = [primary].into_iter().chain(replicas).map(|it| it.address.clone()).collect();
+        let nodes = [primary].into_iter().chain(replicas).map(address_of).collect();
         Ok(Arc::new(Shard { slots: primary.slots()?, nodes }))
     };
     let mut shards =
@@ -109,7 +121,9 @@ fn shards_have_their_slots_and_nodes_and_notice_a_resharding() {
     let table = "b ::1:7001@17001,,shard-id=x master - 0 0 2 connected 100-16383\n\
                  a :7000@17000 myself,master - 0 0 1 connected 0-98 99\n\
                  c 10.0.0.3:7002@17002,c.example slave a 0 0 1 connected\n";
-    let found = shards(table, "seed:7000").unwrap();
+    let found = shards(table, "seed:7000", |_| true).unwrap();
+    let without_names = shards(table, "seed:7000", |address| address.starts_with("10.")).unwrap();
+    assert_eq!(without_names[0].nodes, ["seed:7000", "10.0.0.3:7002"]);
     assert_eq!(
         Vec::from_iter(found.iter().map(|it| it.nodes.join(" "))),
         ["seed:7000 c.example:7002", "[::1]:7001"]
@@ -117,6 +131,6 @@ fn shards_have_their_slots_and_nodes_and_notice_a_resharding() {
     assert_eq!([found[0].has(b"key"), found[1].has(b"key")], [false, true]);
     assert!(found[0].check(table).is_ok() && found[1].check(table).is_err());
     for changed in [table.replace(" 99", ""), table.replace(" 99", " 99 [99->-b]")] {
-        assert!(found[0].check(&changed).is_err() && shards(&changed, "seed:7000").is_err());
+        assert!(found[0].check(&changed).is_err() && shards(&changed, "seed:7000", |_| true).is_err());
     }
 }

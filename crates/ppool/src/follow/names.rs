@@ -8,14 +8,6 @@ pub fn place_of(key: &[u8]) -> (Database, &[u8]) {
     Database::of(key).unwrap_or((Database::FIRST, key))
 }
 
-/// For a message.
-pub fn quoted(key: &[u8]) -> String {
-    match place_of(key) {
-        (Database::FIRST, name) => format!("\"{}\"", name.escape_ascii()),
-        (database, name) => format!("\"{}\" of database {}", name.escape_ascii(), database.number()),
-    }
-}
-
 /// Some of the pool's databases.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Databases(u16);

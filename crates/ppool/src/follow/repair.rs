@@ -8,13 +8,14 @@ use gateway::replay::Write;
 
 use super::group::Group;
 use super::mark::Mark;
-use super::names::{place_of, quoted};
+use super::names::place_of;
 use super::source::Dump;
 use super::standings::Standing;
 use super::steps;
 use super::units::Unit;
 use crate::backup;
 use crate::options::patiently;
+use crate::role::quoted;
 use crate::say::say;
 
 /// Keys with their records. An absent key has none.

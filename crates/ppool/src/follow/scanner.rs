@@ -21,6 +21,7 @@ use super::primary::Primary;
 use super::repair::{leave_out, value_in};
 use super::source::{Connection, Dump, Source, is_lasting};
 use super::steps::STEP_KEYS;
+use crate::role::Role;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -234,7 +235,9 @@ impl<'a> Scanner<'a> {
     }
 
     fn read(&self, dump: &Dump) -> Result<Option<(Value, Copy)>> {
-        let Some(payload) = &dump.payload else { return Ok(None) };
+        let Some(payload) = dump.payload.as_ref().filter(|_| Role::of(&dump.key) != Role::Mark) else {
+            return Ok(None);
+        };
         let (value, hasher) = (value_in(&dump.key, payload)?, &self.hasher);
         // A table gives its elements in another order once it has been resized.
         let hash = match &value {

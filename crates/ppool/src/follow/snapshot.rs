@@ -17,6 +17,7 @@ use super::standings::Standing;
 use crate::backup::calls::{CALL_TIME_MAX, CALLS_IN_FLIGHT_MAX};
 use crate::backup::{self, Source};
 use crate::options::patiently;
+use crate::role::Role;
 
 /// One that the pool can hold.
 pub struct Snapshot {
@@ -41,6 +42,9 @@ impl Snapshot {
         while let Some(rdb::Key { database, name, expires_at_ms, value }) = reader.next_key()? {
             let Some(key) = Database::new(database).map(|database| database.key(&name)) else { continue };
             ensure!(shard.is_none_or(|shard| shard.has(&key)), RESHARDED);
+            if Role::of(&key) == Role::Mark {
+                continue;
+            }
             let mut standing = Standing::of(&value, expires_at_ms);
             match backup::records(&key, expires_at_ms, value) {
                 Ok(records) => snapshot.held.extend(records.first().map(|_| snapshot.digest(&key))),

@@ -108,9 +108,14 @@ pub fn is_lasting(error: &io::Error) -> bool {
 
 /// For an error that a server has answered.
 pub fn refusal(text: &str) -> io::Error {
-    let passes = PASSING.iter().any(|start| text.starts_with(start));
+    let reason = text.strip_prefix("EXECABORT Transaction discarded because of: ").unwrap_or(text);
+    let passes = PASSING.iter().any(|start| reason.starts_with(start));
     let advice = if text.starts_with("NOAUTH") { " Use --password-file." } else { "" };
-    let kind = if passes { ErrorKind::ResourceBusy } else { ErrorKind::PermissionDenied };
+    let kind = match passes {
+        true if reason.starts_with("OOM") => ErrorKind::OutOfMemory,
+        true => ErrorKind::ResourceBusy,
+        false => ErrorKind::PermissionDenied,
+    };
     io::Error::new(kind, format!("it answers: {text}{advice}"))
 }
 
@@ -119,7 +124,7 @@ impl Source {
     pub fn first_state(&self) -> io::Result<State> {
         loop {
             match self.connect().and_then(|mut connection| connection.state()) {
-                Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::OutOfMemory) => {
                     tracing::warn!("{error}; trying again")
                 }
                 outcome => return outcome,
@@ -133,7 +138,9 @@ impl Source {
         if !state.is_in_cluster {
             return Ok(vec![self]);
         }
-        let shards = cluster::shards(&self.connect()?.cluster_nodes()?, &self.address)?;
+        let shards = cluster::shards(&self.connect()?.cluster_nodes()?, &self.address, |it| {
+            self.connect_to(it).is_ok()
+        })?;
         let source = |shard: Arc<Shard>| Source {
             address: shard.nodes[0].clone(),
             shard: Some(shard),
@@ -358,4 +365,12 @@ fn state_in(info: Reply) -> io::Result<State> {
             .filter_map(|(name, _)| name.strip_prefix("db")?.parse().ok())
             .collect(),
     })
+}
+
+#[test]
+fn a_discarded_transaction_is_judged_by_its_reason() {
+    let lasts =
+        |reason: &str| is_lasting(&refusal(&format!("EXECABORT Transaction discarded because of{reason}")));
+    assert!(!lasts(": OOM command not allowed when used memory > 'maxmemory'."));
+    assert!(lasts(": NOPERM no rights") && lasts(" previous errors."));
 }

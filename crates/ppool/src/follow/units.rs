@@ -11,6 +11,7 @@ use gateway::replay::Write;
 
 use super::names::{Databases, OTHER_DATABASES};
 use super::wire::number;
+use crate::role::Role;
 
 pub struct Unit {
     pub writes: Vec<Write>,
@@ -109,7 +110,9 @@ impl Gatherer {
                 let copy_of =
                     |names: Vec<Bytes>| Write::copy_of(names.iter().map(|it| database.key(it)).collect());
                 let write = Write::new(database, words).or_else(|words| keys_of(&words).map(copy_of))?;
-                self.gathered.writes.push(write);
+                if !write.keys().all(|key| Role::of(key) == Role::Mark) {
+                    self.gathered.writes.push(write);
+                }
             }
             _ => {}
         }

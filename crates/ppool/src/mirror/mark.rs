@@ -9,11 +9,13 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use client::Database;
 use serde::{Deserialize, Serialize};
 
+use super::evictions::{ADVICE, Evictions, Memory};
 use super::spool::{Batch, Command, commands_in};
 use super::{RETRY_AFTER, STOP_PATIENCE};
-use crate::follow::wire::{Reply, nonsense, put_command};
+use crate::follow::wire::{Reply, Wire, nonsense, put_command};
 use crate::follow::{Connection, Source, is_lasting, refusal};
 use crate::stop::Stop;
 
@@ -21,9 +23,10 @@ pub const NAME: &str = "ppool-mirror";
 /// Few applications look there. A server that lacks it has the mark in database 0.
 const DATABASE: u64 = 15;
 
-/// Whether a key's name is that of a mark, or of a part that is stored beside one.
-pub fn is_own(name: &[u8]) -> bool {
+/// Whether a key is a mark, or a part that is stored beside one.
+pub fn is_mark(database: Database, name: &[u8]) -> bool {
     name.strip_prefix(NAME.as_bytes()).is_some_and(|rest| rest.is_empty() || rest.starts_with(b":part:"))
+        && [0, DATABASE].contains(&database.number().into())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +43,21 @@ pub struct Mark {
     pub commands_done: usize,
     /// The time of that difference, once all its parts have been stored.
     pub next_instant: Option<String>,
+    /// The target's, when the last full copy began. With any since, it has no instant.
+    pub evictions: Option<Evictions>,
+    /// The keys that the pool could not give at the later instant. The target has an older value of each, or none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
+}
+
+impl Mark {
+    pub fn names_an_instant(&self) -> bool {
+        self.instant.is_some() || self.next_instant.is_some()
+    }
+
+    pub fn without_instants(self) -> Mark {
+        Mark { instant: None, next_instant: None, ..self }
+    }
 }
 
 /// A way to the target that outlasts its connections.
@@ -53,6 +71,8 @@ pub struct Session<'a> {
     pub database: u64,
     /// As it was last read or written.
     pub mark: Option<Mark>,
+    /// A pool evicts nothing, but has lower limits.
+    pub is_pool: bool,
 }
 
 enum Outcome {
@@ -62,9 +82,11 @@ enum Outcome {
     /// The transaction has run, but for a command with this error.
     Torn(String),
     TooLarge(String),
+    /// It has not run, for the target may have evicted keys.
+    Evicted,
 }
 
-/// A transaction has passed one of a pool's limits, and has changed nothing. Those count what the keys hold there too, so a
+/// A transaction has passed one of the target's limits, and has changed nothing. Those count what it holds already too, so a
 /// transaction's own size does not tell.
 #[derive(Debug)]
 pub struct TooLarge(String);
@@ -89,7 +111,9 @@ impl<'a> Session<'a> {
         };
         let (info, databases) = open().with_context(|| format!("cannot use {}", server.address))?;
         let database = if databases > DATABASE { DATABASE } else { 0 };
-        let mut session = Session { server, connection: None, stop, databases, database, mark: None };
+        let is_pool = info.contains("ppool_version:");
+        let mut session =
+            Session { server, connection: None, stop, databases, database, mark: None, is_pool };
         ensure!(
             !info.contains("cluster_enabled:1"),
             "{session} is a node of a cluster; name a lone server, or a gateway without --cluster"
@@ -101,6 +125,38 @@ impl<'a> Session<'a> {
     pub fn read_mark(&mut self) -> Result<()> {
         self.mark = self.patiently(mark_on)?;
         Ok(())
+    }
+
+    /// The mark as it is true now, with the target's present count of evictions.
+    pub fn true_mark(&mut self) -> Result<Mark> {
+        let mark = self.mark.clone().unwrap_or_default();
+        if self.is_pool {
+            return Ok(mark);
+        }
+        let memory = self.patiently(Memory::ask)?;
+        let mark =
+            if memory.has_kept_all_since(mark.evictions.as_ref()) { mark } else { mark.without_instants() };
+        Ok(Mark { evictions: Some(memory.evictions), ..mark })
+    }
+
+    /// The instant that the target has. A server evicts for a transaction only after it, so none is told of without this.
+    pub fn confirmed_instant(&mut self) -> Result<Option<String>> {
+        let is_named = self.mark.as_ref().is_some_and(|mark| mark.instant.is_some());
+        match self.true_mark()?.instant {
+            None if is_named => Err(self.disown_instant()),
+            instant => Ok(instant),
+        }
+    }
+
+    /// For a target that may have evicted keys.
+    fn disown_instant(&mut self) -> anyhow::Error {
+        let error = anyhow!(
+            "{self} has evicted keys, or may have before a restart, so it is of no one instant; {ADVICE}, and start a mirror again"
+        );
+        // If that cannot be written, whoever comes next finds the same count.
+        tracing::warn!("taking the instant back: {error}");
+        _ = self.try_commit(&Batch::default(), self.mark.clone().map(Mark::without_instants));
+        error
     }
 
     /// Runs `work`, which may be repeated, until the target has answered. It begins in the mark's database, and must end there.
@@ -138,10 +194,19 @@ impl<'a> Session<'a> {
         let next = next.map(|mark| Mark { step: rand::random(), ..mark });
         let (request, count) = self.transaction(batch, next.as_ref())?;
         let last = self.mark.clone();
+        let claim = next.as_ref().filter(|mark| mark.names_an_instant() && !self.is_pool);
+        let execute = |connection: &mut Connection| {
+            if let Some(mark) = claim
+                && !Memory::ask(connection)?.has_kept_all_since(mark.evictions.as_ref())
+            {
+                return connection.call(&[b"UNWATCH"]).map(|_| Outcome::Evicted);
+            }
+            execute(connection, &request, count, batch.can_be_split)
+        };
         let attempt = |connection: &mut Connection| {
             connection.call(&[b"WATCH", NAME.as_bytes()])?;
             match mark_on(connection)? {
-                found if found == last => execute(connection, &request, count),
+                found if found == last => execute(connection),
                 found => connection
                     .call(&[b"UNWATCH"])
                     .map(|_| if found == next { Outcome::Done } else { Outcome::Overtaken }),
@@ -150,10 +215,11 @@ impl<'a> Session<'a> {
         match self.patiently(attempt)? {
             Outcome::Done => self.mark = next,
             Outcome::Overtaken => return Ok(false),
+            Outcome::Evicted => return Err(self.disown_instant()),
             Outcome::TooLarge(error) => bail!(TooLarge(format!("cannot write to {self}: {error}"))),
             Outcome::Torn(error) => {
                 self.mark = next.clone();
-                let mixed = next.map(|mark| Mark { instant: None, next_instant: None, ..mark });
+                let mixed = next.map(Mark::without_instants);
                 // Whatever stops this, the caller must not send its commands again.
                 self.try_commit(&Batch::default(), mixed).map_err(|error| anyhow!("{error:#}"))?;
                 bail!("{self} has refused one command of a difference, so it is of no one instant: {error}");
@@ -217,23 +283,59 @@ fn mark_on(connection: &mut Connection) -> io::Result<Option<Mark>> {
     get(connection, NAME)?.map(|text| serde_json::from_slice(&text).map_err(unknown)).transpose()
 }
 
-fn execute(connection: &mut Connection, request: &[u8], count: usize) -> io::Result<Outcome> {
+/// Adds to an error which command of a request it is about. The first is MULTI.
+fn about(request: &[u8], place: usize, error: &str) -> String {
+    let mut wire = Wire::new(request);
+    let words = (0..=place).map(|_| wire.command()).last().and_then(Result::ok).unwrap_or_default();
+    let count = if words.first().is_some_and(|name| name == "XGROUP") { 3 } else { 2 };
+    format!("{error} (for {})", words[..count.min(words.len())].join(&b' ').escape_ascii())
+}
+
+fn execute(
+    connection: &mut Connection,
+    request: &[u8],
+    count: usize,
+    can_be_split: bool,
+) -> io::Result<Outcome> {
     connection.stream().write_all(request)?;
-    for _ in 0..count {
-        connection.reply()?;
+    let mut refused = None;
+    for place in 0..count {
+        match connection.0.reply()? {
+            Reply::Error(text) if place == 0 => return Err(refusal(&text)),
+            Reply::Error(text) => _ = refused.get_or_insert((place, text)),
+            _ => {}
+        }
     }
-    let (mut left, mut outcome) = match connection.0.reply()? {
-        Reply::Array(count) => (count, Outcome::Done),
-        Reply::Error(text) if text.starts_with("ERR ") => return Ok(Outcome::TooLarge(text)),
-        Reply::Error(text) => return Err(refusal(&text)),
+    let (error, text) = match (connection.0.reply()?, refused) {
+        (Reply::Array(count), _) => return read_results(connection, request, count),
+        (_, Some((place, text))) if is_lasting(&refusal(&text)) => {
+            (refusal(&about(request, place, &text)), text)
+        }
+        (Reply::Error(text), None) if text.starts_with("ERR ") => return Ok(Outcome::TooLarge(text)),
+        (_, Some((_, text))) | (Reply::Error(text), None) => (refusal(&text), text),
         _ => return Err(io::Error::other("its mark was touched")),
     };
-    while left > 0 {
-        left -= 1;
-        match connection.0.reply()? {
-            Reply::Array(more) => left += more,
-            Reply::Error(text) if matches!(outcome, Outcome::Done) => outcome = Outcome::Torn(text),
-            _ => {}
+    // A server counts the commands that it has queued against its memory.
+    if can_be_split && error.kind() == ErrorKind::OutOfMemory {
+        Ok(Outcome::TooLarge(text))
+    } else {
+        Err(error)
+    }
+}
+
+fn read_results(connection: &mut Connection, request: &[u8], count: u64) -> io::Result<Outcome> {
+    let mut outcome = Outcome::Done;
+    for place in 1..=count as usize {
+        let mut left = 1;
+        while left > 0 {
+            left -= 1;
+            match connection.0.reply()? {
+                Reply::Array(more) => left += more,
+                Reply::Error(text) if matches!(outcome, Outcome::Done) => {
+                    outcome = Outcome::Torn(about(request, place, &text))
+                }
+                _ => {}
+            }
         }
     }
     Ok(outcome)

@@ -3,7 +3,7 @@
 //!
 //! A key never leaves its partition. So each is compared by itself, and a key that has only moved to another bucket is no change.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -16,10 +16,10 @@ use rdb::{Former, Value};
 use tokio::sync::Mutex;
 use tree::{Node, NodeId, Root};
 
-use super::mark;
 use super::spool::{Batch, Spool};
 use crate::backup::{Hand, Lasting};
 use crate::job::Job;
+use crate::role::{Role, quoted};
 
 /// A key, or a node by its id.
 struct Held {
@@ -69,6 +69,10 @@ pub struct Shadow {
     parts: Vec<(Mutex<Marks>, Mutex<Part>)>,
     large: HashMap<Bytes, Large>,
     nodes: Nodes,
+    /// Those of them that the pool has lost parts of. The copy keeps what it had.
+    damaged: BTreeSet<Bytes>,
+    /// The copy takes no later one, so this stands for those.
+    deadline_ms_max: u64,
 }
 
 fn node_id(name: &[u8]) -> NodeId {
@@ -76,14 +80,16 @@ fn node_id(name: &[u8]) -> NodeId {
 }
 
 impl Shadow {
-    pub fn new(geometry: Geometry) -> Shadow {
-        let (hasher, large, nodes) = Default::default();
+    pub fn new(geometry: Geometry, deadline_ms_max: u64) -> Shadow {
+        let (hasher, large, nodes, damaged) = Default::default();
         Shadow {
             geometry,
             hasher,
             parts: (0..geometry.partitions).map(|_| Default::default()).collect(),
             large,
             nodes,
+            damaged,
+            deadline_ms_max,
         }
     }
 
@@ -173,7 +179,7 @@ impl Shadow {
         if self.large.contains_key(key) {
             finding.large.push((Bytes::copy_from_slice(key), None));
         }
-        write(batch, key, None, value.as_ref(), expires_at_ms);
+        self.write(batch, key, None, value.as_ref(), expires_at_ms);
         Ok(())
     }
 
@@ -198,10 +204,13 @@ impl Shadow {
             old_nodes.extend(finding.old_nodes);
         }
         for (key, new) in changed {
-            let old = self.large.remove(&key);
+            let (old, was_damaged) = (self.large.remove(&key), self.damaged.remove(&key));
             let Some(new) = new else { continue };
             // The copy may have let one expire that had a deadline, though the pool has put that off since.
-            spool.add(self.nodes.difference(&key, old.filter(|it| it.expires_at_ms.is_none()), &new)?)?;
+            match self.difference(&key, old.filter(|it| it.expires_at_ms.is_none() && !was_damaged), &new) {
+                Ok(batch) => spool.add(batch)?,
+                Err(_) => _ = self.damaged.insert(key.clone()),
+            }
             self.large.insert(key, new);
         }
         for id in old_nodes {
@@ -219,54 +228,63 @@ impl Shadow {
         let all = self.parts.iter_mut().flat_map(|(_, part)| part.get_mut().buckets.values().flatten());
         all.filter(|held| !held.is_node).map(|held| &held.name[..]).collect()
     }
+
+    pub fn damaged(&self) -> impl Iterator<Item = &Bytes> {
+        self.damaged.iter()
+    }
+
+    /// It fails if the new value cannot be read.
+    fn difference(&self, key: &[u8], old: Option<Large>, new: &Large) -> Result<Batch> {
+        let (mut batch, mut expires_at_ms, nodes) = (Batch::default(), new.expires_at_ms, &self.nodes);
+        let value = nodes.value_of(key, &new.root, &mut expires_at_ms)?;
+        let former = old.as_ref().and_then(|it| nodes.value_of(key, &it.root, &mut None).ok());
+        // An element of a list keeps its key in the tree.
+        let rank_of_first = |of: &Root, within: &Root| {
+            let first = of.keys(nodes, 0..1).next().and_then(Result::ok).unwrap_or_default();
+            within.rank(nodes, &first).unwrap_or(0) as usize
+        };
+        let overlap =
+            old.map(|old| (rank_of_first(&new.root, &old.root), rank_of_first(&old.root, &new.root)));
+        let former = former.as_ref().zip(overlap).map(|(value, overlap)| Former { value, overlap });
+        self.write(&mut batch, key, former, Some(&value), expires_at_ms);
+        Ok(batch)
+    }
+
+    /// A `former` value had no deadline.
+    fn write(
+        &self,
+        batch: &mut Batch,
+        key: &[u8],
+        former: Option<Former>,
+        value: Option<&Value>,
+        expires_at_ms: Option<u64>,
+    ) {
+        let Some((database, name)) = place_of(key) else { return };
+        let mut send = |words: &[&[u8]]| batch.push(database.number().into(), words);
+        match (value, expires_at_ms.map(|ms| ms.min(self.deadline_ms_max).to_string())) {
+            (None, _) => send(&[b"DEL", name]),
+            (Some(Value::String(string)), Some(deadline)) => {
+                send(&[b"SET", name, string, b"PXAT", deadline.as_bytes()])
+            }
+            (Some(value), deadline) => {
+                rdb::patch(name, former, value, &mut send);
+                deadline.into_iter().for_each(|deadline| send(&[b"PEXPIREAT", name, deadline.as_bytes()]));
+            }
+        }
+    }
 }
 
 impl Nodes {
     fn value_of(&self, key: &[u8], root: &Root, expires_at_ms: &mut Option<u64>) -> Result<Value> {
         Value::of(types::Collection::reading(root, self, &|_| true), expires_at_ms)
-            .with_context(|| format!("cannot read \"{}\"", key.escape_ascii()))
-    }
-
-    fn difference(&self, key: &[u8], old: Option<Large>, new: &Large) -> Result<Batch> {
-        let (mut batch, mut expires_at_ms) = (Batch::default(), new.expires_at_ms);
-        let value = self.value_of(key, &new.root, &mut expires_at_ms)?;
-        let former = old.as_ref().map(|it| self.value_of(key, &it.root, &mut None)).transpose()?;
-        // An element of a list keeps its key in the tree.
-        let rank_of_first = |of: &Root, within: &Root| {
-            let first = of.keys(self, 0..1).next().and_then(Result::ok).unwrap_or_default();
-            within.rank(self, &first).unwrap_or(0) as usize
-        };
-        let overlap =
-            old.map(|old| (rank_of_first(&new.root, &old.root), rank_of_first(&old.root, &new.root)));
-        let former = former.as_ref().zip(overlap).map(|(value, overlap)| Former { value, overlap });
-        write(&mut batch, key, former, Some(&value), expires_at_ms);
-        Ok(batch)
+            .with_context(|| format!("cannot read {}", quoted(key)))
     }
 }
 
-/// Its database and name in the copy. The pool's own settings stay behind, and so does the mark of a mirror that writes to it.
+/// Its database and name in the copy, if it goes there.
 fn place_of(key: &[u8]) -> Option<(Database, &[u8])> {
-    Database::of(key).filter(|(_, name)| !mark::is_own(name))
-}
-
-/// A `former` value had no deadline.
-fn write(
-    batch: &mut Batch,
-    key: &[u8],
-    former: Option<Former>,
-    value: Option<&Value>,
-    expires_at_ms: Option<u64>,
-) {
-    let Some((database, name)) = place_of(key) else { return };
-    let mut send = |words: &[&[u8]]| batch.push(database.number().into(), words);
-    match (value, expires_at_ms.map(|ms| ms.to_string())) {
-        (None, _) => send(&[b"DEL", name]),
-        (Some(Value::String(string)), Some(deadline)) => {
-            send(&[b"SET", name, string, b"PXAT", deadline.as_bytes()])
-        }
-        (Some(value), deadline) => {
-            rdb::patch(name, former, value, &mut send);
-            deadline.into_iter().for_each(|deadline| send(&[b"PEXPIREAT", name, deadline.as_bytes()]));
-        }
+    match Role::of(key) {
+        Role::Data(database, name) => Some((database, name)),
+        Role::Setting | Role::Mark => None,
     }
 }

@@ -22,6 +22,8 @@ pub struct Command {
 pub struct Batch {
     pub bytes: Vec<u8>,
     pub count: usize,
+    /// If a target lacks the memory for all at once, they go in parts, and do not wait for room.
+    pub can_be_split: bool,
 }
 
 impl Batch {

@@ -10,10 +10,13 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::Database;
 
+use super::State;
+use super::evictions::ADVICE;
 use super::mark::{self, Mark, Session, TooLarge};
 use super::spool::{Batch, Command, Spool, commands_in};
-use crate::backup::Moment;
+use crate::backup::Earlier;
 use crate::follow::{Source, is_lasting};
+use crate::role::Role;
 use crate::stop::Stop;
 
 /// One step of a pool adds at most 1 MiB to a collection, where a short member counts twice and has a hash.
@@ -28,7 +31,6 @@ const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Target<'a> {
     session: Session<'a>,
-    is_pool: bool,
 }
 
 fn piece_names(part: u64) -> [String; PIECES] {
@@ -39,7 +41,22 @@ impl<'a> Target<'a> {
     pub fn open(server: Source, stop: &'a Stop) -> Result<Target<'a>> {
         let (session, info) = Session::open(server, stop)?;
         ensure!(!info.contains("role:slave"), "{session} is a replica; name its primary");
-        Ok(Target { session, is_pool: info.contains("ppool_version:") })
+        Ok(Target { session })
+    }
+
+    /// The latest deadline that it takes for a key.
+    pub fn deadline_ms_max(&self) -> u64 {
+        if self.session.is_pool { gateway::DEADLINE_MS_MAX as u64 } else { u64::MAX }
+    }
+
+    /// What an earlier mirror has left there.
+    pub fn earlier_copy(&mut self) -> Result<Earlier> {
+        if self.session.mark.is_none() {
+            return Ok(Earlier::Nothing);
+        }
+        let mark = self.session.true_mark()?;
+        let moment = mark.instant.filter(|_| mark.left_out.is_empty()).and_then(|it| it.parse().ok());
+        Ok(moment.map_or(Earlier::Broken, Earlier::Whole))
     }
 
     fn mark(&self) -> Mark {
@@ -65,7 +82,8 @@ impl<'a> Target<'a> {
                 "{} has keys that no mirror of this pool has put there, or has been promoted; to overwrite and delete them, give --replace",
                 self.session
             );
-            if self.session.try_commit(&Batch::default(), Some(Mark { pool, ..self.mark() }))? {
+            let mark = Mark { pool, ..self.session.true_mark()? };
+            if self.session.try_commit(&Batch::default(), Some(mark))? {
                 break before;
             }
             self.session.read_mark()?;
@@ -79,18 +97,31 @@ impl<'a> Target<'a> {
         self.end_or_drop_parts()
     }
 
-    /// Returns the instant that it has.
-    pub fn promote(mut self, accepts_loss: bool) -> Result<Option<String>> {
+    /// Returns the instant that it has, and the keys that are not of that.
+    pub fn promote(mut self, accepts_loss: bool) -> Result<(Option<String>, Vec<String>)> {
         loop {
             let session = &mut self.session;
-            let mark = session
+            let found = session
                 .mark
                 .clone()
                 .with_context(|| format!("{session} is no mirror's copy, or has been promoted"))?;
-            ensure!(
-                accepts_loss || mark.instant.is_some() || mark.next_instant.is_some(),
-                "a full copy to {session} has not ended, so its keys are of different times; let a mirror catch up, or give --accept-loss"
-            );
+            let mark = session.true_mark()?;
+            let objection = match mark.names_an_instant() {
+                true if mark.left_out.is_empty() => None,
+                true => Some(format!(
+                    "{session} lacks the last value of {}, of which the pool had lost parts",
+                    mark.left_out.join(", ")
+                )),
+                false if found.names_an_instant() => {
+                    Some(format!("{session} has evicted keys, or may have before a restart; {ADVICE}"))
+                }
+                false => Some(format!(
+                    "a full copy to {session} has not ended, or it has evicted keys, so its keys are of different times"
+                )),
+            };
+            if let Some(objection) = objection.filter(|_| !accepts_loss) {
+                bail!("{objection}; let a mirror catch up, or give --accept-loss");
+            }
             // A mirror that starts meanwhile takes it for another pool's.
             if session.try_commit(&Batch::default(), Some(Mark { pool: 0, ..mark }))? {
                 break;
@@ -103,12 +134,30 @@ impl<'a> Target<'a> {
             self.end_parts()
                 .context("cannot complete the last difference; to do without it, give --accept-loss")?;
         }
-        let instant = self.mark().instant;
-        self.session.commit(&Batch::default(), None).map(|()| instant)
+        let instant = if accepts_loss {
+            self.session.true_mark()?.instant
+        } else {
+            self.session.confirmed_instant()?
+        };
+        let left_out = self.mark().left_out;
+        self.session.commit(&Batch::default(), None).map(|()| (instant, left_out))
     }
 
-    /// For the first round, whose `spool` has all of the pool's `keys`. To store that first would need twice the room.
-    pub fn load(&mut self, mut spool: Spool, keys: &HashSet<&[u8]>, moment: Moment) -> Result<()> {
+    /// Returns once the target has confirmed the state. In the first round the `spool` has all of the pool's `keys`.
+    pub fn bring_to(&mut self, state: &State, spool: Spool, keys: Option<HashSet<&[u8]>>) -> Result<()> {
+        match keys {
+            Some(keys) => self.load(spool, &keys, state)?,
+            None => self.apply(spool, state)?,
+        }
+        self.session.confirmed_instant().map(drop)
+    }
+
+    fn mark_of(&self, State { moment, left_out }: &State) -> Mark {
+        Mark { instant: Some(moment.to_string()), left_out: left_out.clone(), ..self.mark() }
+    }
+
+    /// To store all keys first would need twice the room.
+    fn load(&mut self, mut spool: Spool, keys: &HashSet<&[u8]>, state: &State) -> Result<()> {
         let mut deletes = Batch::default();
         self.each_key(|database, name| {
             if !keys.contains(&database.key(name)[..]) {
@@ -117,7 +166,7 @@ impl<'a> Target<'a> {
             true
         })?;
         spool.add(deletes)?;
-        if self.apply_at_once(&mut spool, moment)? {
+        if self.apply_at_once(&mut spool, state)? {
             return Ok(());
         }
         let (count, mut done, mut logged_at) = (spool.size().1, 0, Instant::now());
@@ -130,15 +179,13 @@ impl<'a> Target<'a> {
                 logged_at = Instant::now();
             }
         }
-        self.session
-            .commit(&Batch::default(), Some(Mark { instant: Some(moment.to_string()), ..self.mark() }))
+        self.session.commit(&Batch::default(), Some(self.mark_of(state)))
     }
 
-    pub fn apply(&mut self, mut spool: Spool, moment: Moment) -> Result<()> {
-        if self.apply_at_once(&mut spool, moment)? {
+    fn apply(&mut self, mut spool: Spool, state: &State) -> Result<()> {
+        if self.apply_at_once(&mut spool, state)? {
             return Ok(());
         }
-        let instant = Some(moment.to_string());
         let (mut parts, database) = (parts(&mut spool)?.zip(0..).peekable(), self.session.database);
         while let Some((part, number)) = parts.next() {
             let (part, mut store) = (part?, Batch::default());
@@ -146,25 +193,25 @@ impl<'a> Target<'a> {
             for (name, piece) in piece_names(number).iter().zip(part.bytes.chunks(PIECE_BYTES)) {
                 store.push(database, &[b"SET", name.as_bytes(), piece]);
             }
-            let next_instant = instant.clone().filter(|_| parts.peek().is_none());
-            let mark = Mark { parts: 0..number + 1, commands_done: 0, next_instant, ..self.mark() };
+            let mut mark = Mark { parts: 0..number + 1, commands_done: 0, ..self.mark() };
+            if parts.peek().is_none() {
+                (mark.next_instant, mark.left_out) = (Some(state.moment.to_string()), state.left_out.clone());
+            }
             self.session.commit(&store, Some(mark))?;
         }
         self.end_parts()
     }
 
     /// Returns false, and changes nothing, if that is too much for one transaction.
-    fn apply_at_once(&mut self, spool: &mut Spool, moment: Moment) -> Result<bool> {
-        let may_fit = match spool.size() {
-            (bytes, count) if self.is_pool => bytes <= PART_BYTES as u64 && count <= PART_COMMANDS,
-            (bytes, _) => bytes <= TRANSACTION_BYTES,
-        };
-        if !may_fit {
+    fn apply_at_once(&mut self, spool: &mut Spool, state: &State) -> Result<bool> {
+        let (bytes, count) = spool.size();
+        let can_be_split = bytes > PART_BYTES as u64 || count > PART_COMMANDS;
+        if bytes > TRANSACTION_BYTES || (can_be_split && self.session.is_pool) {
             return Ok(false);
         }
-        let mut all = Batch::default();
+        let mut all = Batch { can_be_split, ..Batch::default() };
         spool.commands()?.try_for_each(|command| command.map(|it| all.push_command(&it)))?;
-        match self.session.commit(&all, Some(Mark { instant: Some(moment.to_string()), ..self.mark() })) {
+        match self.session.commit(&all, Some(self.mark_of(state))) {
             Err(error) if error.is::<TooLarge>() => Ok(false),
             outcome => outcome.map(|()| true),
         }
@@ -245,7 +292,10 @@ impl<'a> Target<'a> {
                     let page = connection.scan(&cursor)?;
                     mark::select(connection, own).map(|()| page)
                 })?;
-                if !names.iter().all(|name| mark::is_own(name) || see(database, name)) {
+                if !names
+                    .iter()
+                    .all(|name| Role::of(&database.key(name)) == Role::Mark || see(database, name))
+                {
                     return Ok(false);
                 } else if cursor == "0" {
                     break;

@@ -63,8 +63,10 @@ impl Directory {
     /// Makes it if need be. No other process adds points while the file that this returns is open.
     pub fn claim(&self) -> Result<File> {
         let make = || {
+            let new = self.0.ancestors().skip(1).take_while(|it| !it.exists()).count();
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
-            self.0.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())?;
+            // A directory lasts only once the one that names it has been synced.
+            self.0.ancestors().skip(1).take(new + 1).try_for_each(|it| File::open(it)?.sync_all())?;
             self.lock_file(POINTS_LOCK).and_then(|_| self.lock_file(WRITER_LOCK))
         };
         let lock = make().with_context(|| format!("cannot keep backups in {self}"))?;
@@ -74,6 +76,10 @@ impl Directory {
             }
             locked => Ok(locked.map(|()| lock)?),
         }
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        File::open(&self.0).and_then(|it| it.sync_all()).with_context(|| format!("cannot sync {self}"))
     }
 
     fn lock_file(&self, name: &str) -> std::io::Result<File> {
@@ -149,6 +155,11 @@ impl std::fmt::Display for Directory {
 impl Points {
     fn numbered(&self, number: u64) -> Option<Point> {
         self.0.get(self.0.partition_point(|it| it.number < number)).copied().filter(|it| it.number == number)
+    }
+
+    /// One file of each.
+    pub fn each(&self) -> impl Iterator<Item = Point> {
+        self.0.chunk_by(|one, next| one.number == next.number).map(|files| files[0])
     }
 
     /// The last that is no later than `moment`, or the last of all.

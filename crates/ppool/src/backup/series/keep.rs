@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::ValueKind;
 use client::internal::{Marks, Page};
 use indicatif::HumanBytes;
@@ -14,12 +16,13 @@ use tokio::sync::Mutex;
 use super::chain::Chain;
 use super::directory::{Directory, Point};
 use super::format::{Draft, Footer, Heading, Origin, Writer};
+use super::inventory::{Changes, Inventory};
 use super::prune::give_up_before;
 use super::time::{Moment, parse_age};
 use crate::backup::args::Args;
 use crate::backup::partial::Partial;
 use crate::backup::pass::{Cutter, Hand, repeating};
-use crate::backup::rounds::{Lasting, Rounds, parse_interval};
+use crate::backup::rounds::{Earlier, Incomplete, Lasting, Rounds, parse_interval};
 use crate::job::Job;
 use crate::say::say;
 use crate::stop::Stop;
@@ -29,6 +32,8 @@ const LOOKING_SHARE: u32 = 100;
 /// A prune writes a full backup, so it waits until it gives up this part of the time that is kept.
 const PRUNED_SHARE: u32 = 4;
 const PRUNE_AFTER_FAILURE: Duration = Duration::from_secs(60);
+/// Prunes that fail may take one part in so many of the time.
+const FAILING_SHARE: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -49,34 +54,47 @@ pub struct BackupArgs {
 }
 
 pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) -> Result<()> {
-    let (directory, rounds) = (Directory::at(&directory)?, Rounds::new("backup", metrics)?);
-    let origin = args.pool.with_server(async |server| Ok(Origin::of(&server)))?;
-    let _claim = directory.claim()?;
-    let mut keeper = Keeper::resume(&directory, origin)?;
+    let directory = Directory::at(&directory)?;
+    let (origin, now) =
+        args.pool.with_server(async |server| Ok((Origin::of(&server), server.pool_time())))?;
+    let (rounds, _claim) = (Rounds::new("backup", Moment(now.unix_ms())), directory.claim()?);
+    let last = directory.points(&directory.hold()?)?.last_by(None);
+    rounds.note_earlier(last.map_or(Earlier::Nothing, |point| Earlier::Whole(point.moment)));
+    rounds.serve_metrics(metrics)?;
+    let mut keeper = Keeper::resume(&directory, origin, Moment(now.earliest_ms()))?;
+    if last.is_some() && (keeper.last.is_none() || keeper.check_last().is_err()) {
+        rounds.note_earlier(Earlier::Broken);
+    }
     let stop = Stop::on_signals()?;
     let (cutter, mut pruner) = (Cutter::new(&args, Some(&stop)), None::<JoinHandle<()>>);
     let Some(every) = every else {
         say!("{}", repeating(|| keeper.add_point(&cutter))?)?;
-        return keeper
-            .due_prune(keep)
-            .map_or(Ok(()), |before| say!("{}", give_up_before(&directory, before)?));
+        if let Some(before) = keeper.due_prune(keep) {
+            say!("{}", give_up_before(&directory, before)?)?;
+        }
+        return Ok(keeper.check_last()?);
     };
-    rounds.run(every, &stop, || {
+    let failure = rounds.run(every, &stop, || {
         // It comes first, for it may be what makes room.
         if pruner.as_ref().is_none_or(JoinHandle::is_finished) {
             pruner = keeper.due_prune(keep).map(|before| prune_aside(directory.clone(), before));
         }
         tracing::info!("{}", keeper.add_point(&cutter)?);
-        Ok(())
-    })
+        Ok(keeper.check_last()?)
+    })?;
+    match failure {
+        Some(reason) => bail!("the last backup before the stop has failed: {reason}"),
+        None => Ok(()),
+    }
 }
 
 fn prune_aside(directory: Directory, before: Moment) -> JoinHandle<()> {
+    let began = Instant::now();
     thread::spawn(move || match give_up_before(&directory, before) {
         Ok(said) => tracing::info!("{said}"),
         Err(error) => {
             tracing::error!("cannot prune, and will try again: {error:#}");
-            thread::sleep(PRUNE_AFTER_FAILURE);
+            thread::sleep(PRUNE_AFTER_FAILURE.max(began.elapsed() * FAILING_SHARE));
         }
     })
 }
@@ -86,20 +104,25 @@ struct Keeper<'a> {
     origin: Origin,
     /// For each partition.
     marks: Vec<Mutex<Marks>>,
+    inventory: Inventory,
     /// The point that they are of, and its id.
     last: Option<(Point, u64)>,
+    /// Every clock that may be right has come so far. A point has the time of the latest.
+    passed: Moment,
     next_number: u64,
     next_look: Instant,
 }
 
 impl<'a> Keeper<'a> {
     /// Goes on from the directory's last point, if all of that can be read.
-    fn resume(directory: &'a Directory, origin: Origin) -> Result<Keeper<'a>> {
+    fn resume(directory: &'a Directory, origin: Origin, passed: Moment) -> Result<Keeper<'a>> {
         let mut keeper = Keeper {
             directory,
             origin,
             marks: Vec::new(),
+            inventory: Inventory::default(),
             last: None,
+            passed,
             next_number: 1,
             next_look: Instant::now(),
         };
@@ -117,8 +140,10 @@ impl<'a> Keeper<'a> {
             "{directory} has the backups of another pool; name another directory"
         );
         keeper.next_number = last.number + 1;
-        match Chain::to(directory, &points, last).and_then(|chain| Ok((marks_of(&chain)?, chain.footer.id))) {
-            Ok((marks, id)) => (keeper.marks, keeper.last) = (marks, Some((last, id))),
+        match Chain::to(directory, &points, last).and_then(|chain| Ok((recall(&chain)?, chain.footer.id))) {
+            Ok(((marks, inventory), id)) => {
+                (keeper.marks, keeper.inventory, keeper.last) = (marks, inventory, Some((last, id)))
+            }
             Err(error) => tracing::error!("the next backup will be a full one: {error:#}"),
         }
         Ok(keeper)
@@ -126,6 +151,12 @@ impl<'a> Keeper<'a> {
 
     fn forget(&mut self) {
         (self.marks, self.last) = ((0..self.origin.partitions).map(|_| Mutex::default()).collect(), None);
+    }
+
+    /// Fails if a restore of the last point would leave keys out.
+    fn check_last(&self) -> Result<(), Incomplete> {
+        let damaged = self.last.map(|(point, _)| self.inventory.damaged(point.moment)).unwrap_or_default();
+        Incomplete::unless_none(&damaged, "the backup restores only the other keys")
     }
 
     /// A difference would be of no use if somebody has deleted a file that it rests on.
@@ -145,12 +176,15 @@ impl<'a> Keeper<'a> {
         Ok(())
     }
 
-    /// It goes by the time of the last point, so that backups which have stopped are not pruned away.
+    /// It goes by the time of the last point, so that backups which have stopped are not pruned away. But as with a key, that
+    /// time must have come by every clock.
     fn due_prune(&self, keep: Option<Duration>) -> Option<Moment> {
         let ((last, _), keep) = self.last.zip(keep)?;
-        let points = self.directory.points(&self.directory.hold().ok()?).ok()?;
-        let is_worth_it = points.0.get(1)?.moment <= last.moment.before(keep + keep / PRUNED_SHARE);
-        is_worth_it.then(|| last.moment.before(keep))
+        let (points, now) =
+            (self.directory.points(&self.directory.hold().ok()?).ok()?, last.moment.min(self.passed));
+        let is_worth_it =
+            points.0.iter().skip(1).any(|it| it.moment <= now.before(keep + keep / PRUNED_SHARE));
+        is_worth_it.then(|| now.before(keep))
     }
 
     /// Returns what to tell the operator.
@@ -163,7 +197,8 @@ impl<'a> Keeper<'a> {
             Partial::create(&directory.any_path()).with_context(cannot_write)?,
             Job::new("backing up", None),
         );
-        let writer = Writer::new(&partial.file)?;
+        let (writer, changes) = (Writer::new(&partial.file)?, std::sync::Mutex::<Changes>::default());
+        let passed_ms = AtomicU64::new(u64::MAX);
         let read = async |hand: Hand| {
             let is_same_pool = Origin::of(hand.server) == origin;
             ensure!(
@@ -171,9 +206,11 @@ impl<'a> Keeper<'a> {
                 Lasting(format!("the pool has been made anew; name another directory than {directory}"))
             );
             while let Some(partition) = hand.next_partition() {
-                let mut is_first = true;
+                let (mut is_first, mut own_changes) = (true, Changes::default());
                 let write = |Page { level, is_from_nothing, buckets }| {
-                    let mut draft = Draft::new(Heading { partition, level, is_from_nothing });
+                    let heading = Heading { partition, level, is_from_nothing };
+                    let mut draft = Draft::new(heading);
+                    own_changes.add_read(heading, &buckets)?;
                     buckets.iter().for_each(|bucket| draft.add(bucket));
                     let items = buckets.iter().flat_map(|bucket| &bucket.items);
                     job.count(items.filter(|(_, item)| item.kind != ValueKind::HIDDEN).count() as u64);
@@ -182,7 +219,9 @@ impl<'a> Keeper<'a> {
                     if says_something { writer.append(draft).with_context(cannot_write) } else { Ok(()) }
                 };
                 hand.changes(partition, &marks[partition as usize], write).await?;
+                changes.lock().expect("a panic aborts").append(own_changes);
             }
+            passed_ms.fetch_min(hand.server.pool_time().earliest_ms(), Relaxed);
             Ok(())
         };
         let moment = Moment(cutter.pass(&job, read)?);
@@ -195,6 +234,8 @@ impl<'a> Keeper<'a> {
         // It may have its name, and only the directory's sync have failed.
         partial.finish(&path).inspect_err(|_| _ = std::fs::remove_file(&path)).with_context(cannot_write)?;
         self.marks.iter_mut().for_each(|marks| marks.get_mut().confirm());
+        self.inventory.apply(changes.into_inner().expect("a panic aborts"));
+        self.passed = Moment(passed_ms.into_inner());
         (self.last, self.next_number) = (Some((point, id)), point.number + 1);
         let kind = if point.is_difference { "a difference" } else { "a full backup" };
         Ok(format!(
@@ -205,20 +246,23 @@ impl<'a> Keeper<'a> {
     }
 }
 
-fn marks_of(chain: &Chain) -> Result<Vec<Mutex<Marks>>> {
+/// All that a keeper must know of the last point.
+fn recall(chain: &Chain) -> Result<(Vec<Mutex<Marks>>, Inventory)> {
     let (origin, job) = (chain.footer.origin, Job::new("reading the last backup", None));
     tracing::info!("reading the last backup, of {}", HumanBytes(chain.bytes()));
     let read = |_| {
         let mut all = Vec::from_iter((0..origin.partitions).map(|_| None));
+        let mut changes = Changes::default();
         for live in chain.blocks() {
             let live = live?;
             let (level, count) = (live.heading.level, origin.buckets_at(live.heading.level)?);
             let marks =
                 all[live.heading.partition as usize].get_or_insert_with(|| Marks::of_empty(level, count));
             live.buckets.iter().for_each(|bucket| marks.restore(bucket.index, bucket.mark));
-            job.count(live.buckets.into_iter().map(|it| it.items().count() as u64).sum());
+            job.count(changes.add_stored(Heading { is_from_nothing: true, ..live.heading }, live.buckets)?);
         }
-        Ok(Vec::from_iter(all.into_iter().map(|marks| Mutex::new(marks.unwrap_or_default()))))
+        let marks = all.into_iter().map(|marks| Mutex::new(marks.unwrap_or_default()));
+        Ok((marks.collect(), Inventory::of(changes)))
     };
     Ok(job.run(1, None, read)?.pop().expect("there is a thread"))
 }

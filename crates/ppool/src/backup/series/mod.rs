@@ -8,6 +8,7 @@
 //! | `list` | `backups`. |
 //! | `restore` | Gives the keys of a point as an export has them. |
 //! | `chain` | Puts a point together from its files. |
+//! | `inventory` | Says which of its collections lack a part. |
 //! | `directory`, `format` | The files' names and locks, and their bytes. |
 //!
 //! A file gets its name only once it is whole and synced, and never changes. So no crash spoils a point.
@@ -15,6 +16,7 @@
 mod chain;
 mod directory;
 mod format;
+mod inventory;
 mod keep;
 mod list;
 mod prune;

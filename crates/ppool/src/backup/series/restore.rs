@@ -1,15 +1,16 @@
 //! The keys of one point, as an export of that instant would have them.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use client::ValueKind;
 use client::internal::{Collection, pieces_from};
 use tree::{Node, NodeId};
@@ -30,6 +31,8 @@ type Records<'a> = Box<dyn Iterator<Item = Result<Entry>> + 'a>;
 
 pub struct Restore {
     chain: Chain,
+    /// For each large collection that a pass has met, whether it has all its parts.
+    verdicts: Mutex<BTreeMap<Bytes, bool>>,
     _hold: Hold,
 }
 
@@ -66,7 +69,7 @@ impl Restore {
         let point = points.last_by(at).with_context(|| {
             format!("{directory} has no backup that is so old; its first is of {}", points.0[0].moment)
         })?;
-        Ok(Restore { chain: Chain::to(&directory, &points, point)?, _hold: hold })
+        Ok(Restore { chain: Chain::to(&directory, &points, point)?, verdicts: Mutex::default(), _hold: hold })
     }
 
     pub fn moment(&self) -> Moment {
@@ -76,6 +79,28 @@ impl Restore {
     /// Tells one point from another, and from itself once a prune has changed the order of its keys.
     pub fn fingerprint(&self) -> u64 {
         self.chain.footer.id.wrapping_add(self.chain.files.len() as u64)
+    }
+
+    /// The collections that the passes so far have left out.
+    pub fn damaged(&self) -> Vec<Bytes> {
+        let verdicts = self.verdicts.lock().expect("a panic aborts");
+        verdicts.iter().filter(|(_, is_whole)| !**is_whole).map(|(key, _)| key.clone()).collect()
+    }
+
+    /// The pieces of a large collection, or none if it lacks a part. Its first pass tries them out.
+    fn sound_pieces<'a>(&self, root: Entry, forest: &Rc<Forest<'a>>) -> Result<Records<'a>> {
+        let mut verdicts = self.verdicts.lock().expect("a panic aborts");
+        let is_whole = match verdicts.get(&root.key) {
+            Some(&is_whole) => is_whole,
+            None => {
+                let is_whole = pieces(root.clone(), Grove(forest.clone()))?.all(|piece| piece.is_ok());
+                if is_whole || root.expires_at_ms.is_none_or(|ms| ms > self.moment().0) {
+                    verdicts.insert(Bytes::copy_from_slice(&root.key), is_whole);
+                }
+                is_whole
+            }
+        };
+        if is_whole { pieces(root, Grove(forest.clone())) } else { Ok(Box::new(std::iter::empty())) }
     }
 
     /// Every pass has the same order.
@@ -88,9 +113,9 @@ impl Restore {
                 Ok(records) => records,
                 Err(error) => vec![Err(error)],
             });
-        let large = std::iter::once(forest).flat_map(|forest| {
+        let large = std::iter::once(forest).flat_map(move |forest| {
             forest.roots.take().into_iter().flat_map(move |place| {
-                let pieces = forest.read(place).and_then(|root| pieces(root, Grove(forest.clone())));
+                let pieces = forest.read(place).and_then(|root| self.sound_pieces(root, &forest));
                 pieces.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))
             })
         });

@@ -8,36 +8,36 @@ use super::sale::{Sale, transfers_in};
 use super::*;
 
 /// A pool, its backups, and another pool to restore them into.
-struct Vault {
-    pool: Pool,
-    spare: Pool,
-    directory: String,
+pub struct Vault {
+    pub pool: Pool,
+    pub spare: Pool,
+    pub directory: String,
 }
 
 impl Vault {
-    fn start(flags: &[&str]) -> Vault {
+    pub fn start(flags: &[&str]) -> Vault {
         let pool = start_patient(flags);
         Vault { directory: pool.path("backups"), pool, spare: start_patient(&["--allow-flush"]) }
     }
 
     /// Returns the backup's time.
-    fn back_up(&self) -> String {
+    pub fn back_up(&self) -> String {
         let said = self.pool.run(&["backup", &self.directory]);
         said.split(' ').nth(2).unwrap().trim_end_matches(':').into()
     }
 
-    fn keep_backing_up(&self, flags: &[&str]) -> Process {
+    pub fn keep_backing_up(&self, flags: &[&str]) -> Process {
         let mut command =
             self.pool.command(&[&["backup", &self.directory, "--every", "0.2"], flags].concat());
         Process::spawn_logged(&mut command, self.pool.path("backup.log").as_ref()).unwrap()
     }
 
-    fn times(&self) -> Vec<String> {
+    pub fn times(&self) -> Vec<String> {
         let listed = String::from_utf8(finish(&mut ppool(&["backups", &self.directory])).stdout).unwrap();
         listed.lines().map(|line| line.split(' ').next().unwrap().into()).collect()
     }
 
-    fn files(&self) -> Vec<String> {
+    pub fn files(&self) -> Vec<String> {
         let paths = fs::read_dir(&self.directory).into_iter().flatten().map(|it| it.unwrap().path());
         let mut files =
             Vec::from_iter(paths.map(|it| it.display().to_string()).filter(|it| !it.ends_with(".lock")));
@@ -46,14 +46,14 @@ impl Vault {
     }
 
     /// Waits for a backup that has begun after this call.
-    fn await_next(&self) {
+    pub fn await_next(&self) {
         let number =
             || self.files().last().map_or(0, |it| it[self.directory.len() + 1..][..9].parse().unwrap());
         let before: u64 = number();
         eventually("there is a later backup", || number() >= before + 2);
     }
 
-    fn restore(&self, flags: &[&str]) -> Redis {
+    pub fn restore(&self, flags: &[&str]) -> Redis {
         let mut redis = self.spare.redis();
         assert!(patiently(&mut redis, [words("FLUSHALL")])[0].is_ok());
         self.spare.run(&[&["import", &self.directory], flags].concat());
@@ -61,11 +61,11 @@ impl Vault {
     }
 
     #[track_caller]
-    fn assert_latest_is_equal(&self) {
+    pub fn assert_latest_is_equal(&self) {
         assert_same(contents(&mut self.restore(&[])), contents(&mut self.pool.redis()));
     }
 
-    fn tell(&self, commands: impl IntoIterator<Item = Words>) {
+    pub fn tell(&self, commands: impl IntoIterator<Item = Words>) {
         for some in Vec::from_iter(commands).chunks(500) {
             patiently(&mut self.pool.redis(), some.to_vec());
         }
@@ -292,4 +292,77 @@ fn bad_input_to_a_backup_or_a_restore_changes_nothing() {
         refuses(vault.spare.command(&["import"]).args(args), words);
     }
     assert_eq!((vault.files(), vault.spare.check()["keys"].as_u64()), (files, Some(0)));
+}
+
+#[test]
+fn the_lag_of_a_backup_that_starts_again_counts_from_the_last_point() {
+    let vault = Vault::start(&[]);
+    vault.pool.redis().write(0..10, 0, 10);
+    vault.back_up();
+    let (made, metrics) = (std::time::Instant::now(), free_address());
+    eventually("the point has some age", || made.elapsed().as_secs() >= 1);
+    // No point can be written.
+    let ppool = vault.pool.command(&["backup", &vault.directory, "--every", "0.2", "--metrics", &metrics]);
+    let mut limited = Command::new("sh");
+    limited
+        .args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"])
+        .arg(ppool.get_program())
+        .args(ppool.get_args());
+    let mut backup = Process::spawn(limited.stderr(std::process::Stdio::null())).unwrap();
+    eventually("it has failed", || metric(&metrics, "ppool_backup_failures_total") > Some(0.0));
+    let age = made.elapsed().as_secs_f64();
+    assert!(metric(&metrics, "ppool_backup_lag_seconds").unwrap() > age - 0.5);
+    backup.signal(Signal::TERM).unwrap();
+    assert_eq!(backup.0.wait().unwrap().code(), Some(2));
+}
+
+#[test]
+fn a_copier_that_holds_the_lock_keeps_every_file_and_holds_no_backup_up() {
+    let vault = Vault::start(&[]);
+    vault.back_up();
+    let (listed, lock) = (vault.files(), fs::File::open(format!("{}/points.lock", vault.directory)).unwrap());
+    lock.lock_shared().unwrap();
+    let _backup = vault.keep_backing_up(&["--keep", "1s"]);
+    let said = || fs::read_to_string(vault.pool.path("backup.log")).unwrap();
+    eventually("a prune waits", || said().contains("waiting until nobody reads"));
+    vault.await_next();
+    assert_eq!(vault.files()[0], listed[0]);
+    drop(lock);
+    eventually("it is pruned", || !vault.files().contains(&listed[0]));
+}
+
+#[test]
+fn a_backup_takes_its_turn_beside_another_cut_and_ends_when_its_pool_is_made_anew() {
+    let vault = Vault::start(&[]);
+    let said = || fs::read_to_string(vault.pool.path("backup.log")).unwrap();
+    let mut backup = vault.keep_backing_up(&[]);
+    crate::salvage::with_server(&vault.pool, async |server| {
+        let hold = async |_| {
+            while !said().contains("waiting for another") && !said().contains("another export") {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+            Ok::<_, client::internal::ExportError>(server.node().map().version)
+        };
+        while server.at_one_instant(rand::random, hold, std::future::pending()).await.is_err() {}
+    });
+    assert!(said().contains("waiting for another"), "{}", said());
+
+    let next = vault.pool.path("next.toml");
+    fs::copy(vault.spare.path("pool.toml"), &next).unwrap();
+    fs::rename(next, vault.pool.path("pool.toml")).unwrap();
+    eventually("it has ended", || backup.ended().unwrap().is_some());
+    assert!(said().contains("error: the pool has been made anew"), "{}", said());
+}
+
+#[test]
+fn a_backup_whose_clock_is_ahead_prunes_no_recent_point() {
+    let vault = Vault::start(&[]);
+    let times = [(); 3].map(|()| vault.back_up());
+    let backup = || vault.pool.command(&["backup", &vault.directory, "--keep", "7d"]);
+    crate::clocks::set_wrong_clock(&vault.pool, 30 * 24 * crate::clocks::HOUR_S);
+    succeeds(&mut crate::clocks::with_wrong_clock(&vault.pool, backup()));
+    // This one looks for a prune before it has made a point.
+    let _backup = vault.keep_backing_up(&["--keep", "7d"]);
+    vault.await_next();
+    assert_eq!(vault.times()[..3], times);
 }

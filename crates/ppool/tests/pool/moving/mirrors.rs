@@ -9,35 +9,39 @@ use super::follower::any_pair;
 use super::sale::{Sale, transfers_in};
 use super::*;
 
-struct Mirror {
-    process: Process,
+pub struct Mirror {
+    pub process: Process,
     log: String,
     target: String,
 }
 
 impl Mirror {
-    /// Returns once it has caught up.
-    fn start(pool: &Pool, target: &str, flags: &[&str]) -> Mirror {
+    pub fn begin(pool: &Pool, target: &str, flags: &[&str]) -> Mirror {
         let log = pool.path(&format!("mirror-{}.log", rand::random::<u32>()));
         let mut command = pool.command(&[&["mirror", target, "--every", "0.2"], flags].concat());
         let process = Process::spawn_logged(&mut command, log.as_ref()).unwrap();
-        let mut mirror = Mirror { process, log, target: target.into() };
+        Mirror { process, log, target: target.into() }
+    }
+
+    /// Returns once it has caught up.
+    pub fn start(pool: &Pool, target: &str, flags: &[&str]) -> Mirror {
+        let mut mirror = Mirror::begin(pool, target, flags);
         eventually("it has caught up", || mirror.is_running() && mirror.said().contains("caught up"));
         mirror
     }
 
-    fn said(&self) -> String {
+    pub fn said(&self) -> String {
         fs::read_to_string(&self.log).unwrap()
     }
 
     #[track_caller]
-    fn is_running(&mut self) -> bool {
+    pub fn is_running(&mut self) -> bool {
         assert_eq!(self.process.ended().unwrap(), None, "{}", self.said());
         true
     }
 
     /// Waits for a difference that has begun after this call.
-    fn await_next(&mut self) {
+    pub fn await_next(&mut self) {
         for _ in 0..2 {
             let mut before = None;
             eventually("the target has a later instant", || {
@@ -48,7 +52,7 @@ impl Mirror {
     }
 
     #[track_caller]
-    fn ends_with(mut self, code: i32, words: &str) {
+    pub fn ends_with(mut self, code: i32, words: &str) {
         eventually("it has ended", || self.process.ended().unwrap().is_some());
         let said = self.said();
         assert!(
@@ -58,26 +62,26 @@ impl Mirror {
     }
 
     #[track_caller]
-    fn stop(mut self) {
+    pub fn stop(mut self) {
         self.process.signal(Signal::TERM).unwrap();
         self.ends_with(0, "stopped");
     }
 }
 
-fn mark_on(address: &str) -> Value {
+pub fn mark_on(address: &str) -> Value {
     let Reply::Text(text) = in_database(address, "15").call(&["GET", "ppool-mirror"]) else {
         return Value::Null;
     };
     serde_json::from_slice(&text).unwrap()
 }
 
-fn tell(pool: &Pool, commands: impl IntoIterator<Item = Words>) {
+pub fn tell(pool: &Pool, commands: impl IntoIterator<Item = Words>) {
     for some in Vec::from_iter(commands).chunks(500) {
         patiently(&mut pool.redis(), some.to_vec());
     }
 }
 
-fn each(commands: &str) -> Vec<Words> {
+pub fn each(commands: &str) -> Vec<Words> {
     commands.split(',').map(words).collect()
 }
 
@@ -388,4 +392,20 @@ fn json_lines_have_each_difference_and_only_the_changes_of_a_large_collection() 
         r#"1 ["SET","raw",{"hex":"ff"},"PXAT","9000000000000"]"#,
     ];
     assert_eq!(later, expected);
+}
+
+#[test]
+fn the_lag_of_a_mirror_that_starts_again_counts_from_the_targets_instant() {
+    let Some(pair) = any_pair() else { return };
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    let (mut mark, metrics) = (mark_on(&pair.address), free_address());
+    mark["instant"] = (jiff::Timestamp::now() - std::time::Duration::from_secs(3600)).to_string().into();
+    assert!(in_database(&pair.address, "15").call(&["SET", "ppool-mirror", &mark.to_string()]).is_ok());
+    pair.tell("CONFIG SET maxmemory 1");
+    let mut mirror = Mirror::begin(&pair.pool, &pair.address, &["--metrics", &metrics]);
+    eventually("it waits for room", || mirror.is_running() && mirror.said().contains("OOM"));
+    let lag = || metric(&metrics, "ppool_mirror_lag_seconds").unwrap();
+    assert!((3599.0..7200.0).contains(&lag()), "{}", lag());
+    pair.tell("CONFIG SET maxmemory 0");
+    eventually("the lag is short", || lag() < 3000.0);
 }

@@ -1,14 +1,17 @@
 //! Moving keys between a pool and a real Redis or Valkey.
 
 mod backups;
+mod damage;
 mod follow;
 mod follow_anywhere;
 mod follow_endings;
 mod follow_sources;
 mod follower;
+mod marks;
 mod mirrors;
 mod sale;
 mod snapshots;
+mod tight_targets;
 
 use std::collections::BTreeMap;
 use std::process::Command;

@@ -163,3 +163,32 @@ fn a_snapshot_without_a_checksum_is_taken_but_not_if_its_end_is_lost() {
     pair.pool.run(&["import", &file]);
     pair.assert_equal();
 }
+
+/// Valkey 9 notes the job's name and its runs of slots, and saves the keys that have come so far.
+#[test]
+fn a_snapshot_of_a_shard_that_was_receiving_slots_changes_nothing() {
+    let pool = Pool::start(&[]);
+    let file = pool.path("dump.rdb");
+    let save = |note: &[u8]| {
+        std::fs::write(&file, [b"VALKEY080", note, b"\x00\x04seat\x04free\xff", &[0; 8]].concat())
+    };
+    save(b"\xf3\x03job\x01\x05\x07").unwrap();
+    refuses(&mut pool.command(&["import", &file]), "once the resharding has ended");
+    assert_eq!(pool.check()["keys"], 0);
+    save(b"").unwrap();
+    assert!(pool.run(&["import", &file]).contains("imported 1 keys"));
+}
+
+#[test]
+fn the_first_keys_of_a_tag_can_be_imported_again_once_they_have_grown() {
+    let Some(program) = peers().pop() else { return };
+    let pool = Pool::start(&["--box-size", "256M"]);
+    let mut pair = Pair { pool, program, address: free_address() };
+    pair.start_peer();
+    for bit in [7, 7_200_000] {
+        (0..24).for_each(|day| pair.tell(&format!("SETBIT {{visits}}{day} {bit} 1")));
+        pair.tell("SAVE");
+        pair.pool.run(&["import", &pair.pool.path("dump.rdb")]);
+    }
+    pair.assert_equal();
+}

@@ -1,0 +1,82 @@
+//! A mirror's target that is short of memory, or cannot take a key just as the pool has it.
+
+use super::follower::any_pair;
+use super::mirrors::{Mirror, each, mark_on, tell};
+use super::*;
+
+fn figure(address: &str, name: &str) -> u64 {
+    let all = info(address, "all");
+    all.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).unwrap().parse().unwrap()
+}
+
+/// Makes the peer drop its keys that have deadlines, and gives it room again.
+fn evict(pair: &Pair) {
+    let before = figure(&pair.address, "evicted_keys");
+    pair.tell("CONFIG SET maxmemory-policy volatile-lru, CONFIG SET maxmemory 1");
+    eventually("it has evicted a key", || figure(&pair.address, "evicted_keys") > before);
+    pair.tell("CONFIG SET maxmemory 1gb");
+}
+
+#[test]
+fn a_target_that_has_evicted_keys_has_no_instant_until_the_next_full_copy() {
+    let Some(pair) = any_pair() else { return };
+    let promote = || ppool(&["promote", &pair.address]);
+    tell(&pair.pool, each("SET seat sold,SET hold ann EX 9000"));
+    let mirror = Mirror::start(&pair.pool, &pair.address, &[]);
+    evict(&pair);
+    mirror.ends_with(2, "has evicted keys");
+    assert!(mark_on(&pair.address)["instant"].is_null());
+    refuses(&mut promote(), "evicted keys");
+
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    evict(&pair);
+    refuses(&mut promote(), "evicted keys");
+
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    assert!(succeeds(&mut promote()).contains("the pool as it was at"));
+    pair.assert_equal();
+}
+
+#[test]
+fn a_first_copy_that_does_not_fit_as_one_transaction_goes_in_parts() {
+    let Some(pair) = any_pair() else { return };
+    pair.pool.redis().write(0..2000, 0, 4000);
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    // Less than the 8 MB of the keys, and far more than a part.
+    pair.tell(&format!("CONFIG SET maxmemory {}", figure(&pair.address, "used_memory") + (3 << 20)));
+    pair.pool.redis().write(0..10, 1, 4000);
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    pair.assert_equal();
+}
+
+#[test]
+fn a_deadline_that_no_gateway_takes_comes_as_the_latest_that_it_does() {
+    let Some(pair) = any_pair() else { return };
+    pair.tell("SET licence 1 EXAT 253402300799, RPUSH list a, EXPIREAT list 253402300799, SAVE");
+    pair.pool.run(&["import", &pair.pool.path("dump.rdb")]);
+    let standby = start_patient(&[]);
+    Mirror::start(&pair.pool, &standby.node("gateway0").addr, &[]).stop();
+    assert_same(contents(&mut standby.redis()), contents(&mut pair.theirs()));
+    assert_eq!(standby.redis().call(&["PEXPIRETIME", "licence"]), Reply::Integer((1 << 47) - 1));
+}
+
+#[test]
+fn a_stream_whose_last_id_is_below_a_pending_one_is_copied() {
+    for program in peers() {
+        let pair = Pair::start(&program);
+        let set_back = "XADD x 900-0 f v,XGROUP CREATE x g 0,XREADGROUP GROUP g ada STREAMS x >,XTRIM x MAXLEN 0,\
+                        XSETID x 1-0,XGROUP SETID x g 0,XADD x 2-0 f v,XREADGROUP GROUP g bob STREAMS x >";
+        tell(&pair.pool, each(set_back));
+        Mirror::start(&pair.pool, &pair.address, &[]).stop();
+        let ask = |mut redis| patiently(&mut redis, each("XPENDING x g,XRANGE x - +"));
+        assert_eq!(ask(pair.theirs()), ask(pair.pool.redis()));
+    }
+}
+
+#[test]
+fn a_command_that_the_target_refuses_is_named_with_its_key() {
+    let Some(pair) = any_pair() else { return };
+    pair.tell("ACL SETUSER default -rpush");
+    tell(&pair.pool, each("SET seat free,RPUSH queue ann"));
+    Mirror::begin(&pair.pool, &pair.address, &[]).ends_with(2, "(for RPUSH queue)");
+}

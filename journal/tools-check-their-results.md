@@ -1,0 +1,40 @@
+# A command exits with 0 only by a check of its result
+
+**The problem.** Independent tests showed eight ways in which `follow`, `mirror`, `promote`, `backup`, `prune` and `import` reported success and had lost data. None needed a race. Each command had inferred its success from the absence of an error.
+
+| command | what it inferred | what it checks |
+|---|---|---|
+| `follow` | Each shard was quiet once, and a delete of a key with a deadline is expiry. | All shards are quiet in one second, and the deadline has come. |
+| `mirror`, `promote` | A write that was answered OK is there. | The target's count of evictions has not moved. |
+| `backup`, `--verify`, `prune` | A file whose checksums hold can be restored. | Each root has its nodes. |
+| `import` | Every key of a file is data. | Whether it is data, a setting or a mark. It refuses a snapshot from amid a resharding. |
+
+The options below were weighed by reading and by counting. Only the chosen ones were built, and none was timed.
+
+## Following the roots of every point
+
+| option | why not |
+|---|---|
+| Restore each point into nothing. | It reads the whole pool for each point. A week at one point every 10 s has 60,000. |
+| Keep the links in memory, and walk all trees after each point. | Each point still costs every node, however little has changed. |
+| Count each node's links from all present nodes. | A node that waits to be freed may link one that is gone, so sound pools would raise alarms. |
+| **Count only the links that a root leads to.** | Chosen. A point costs its changes, and the trees are walked only to name the keys once a node is missed. |
+
+`import` does not use that inventory, but tries to read the collection. So it still restores one whose lost part has been trimmed away and not yet unlinked.
+
+## What a prune keeps
+
+To refuse every prune whose first point has a damaged collection would let one key fill the disk, even if no point has that key whole, or it has long been restored.
+So a prune stops only at the last point from before a loss that the latest point still has. To find that takes a reading of the whole directory, which only a prune that has met damage pays for.
+
+## A copier without the lock
+
+A copier lists the files, and reads them later, in any order and after any time. No way was found for a prune to free room and keep such a copy whole.
+
+| option | why not |
+|---|---|
+| Put the full point under the difference's name. | It helps only a copier that goes by the order of the names and is never overtaken. And files would change, which copiers that skip known names rely on not to happen. |
+| Delete the old files one prune later. | It only sets a limit on the copier's time, and keeps a second full point for good. |
+| Wait while another process has a file open. | A copier has none open between two files, and one on another machine is not seen. |
+
+So the copier takes the lock that our own readers take, or copies a snapshot of the file system.
