@@ -11,6 +11,7 @@ use types::{Order, SortedSet};
 
 use crate::commands::{Action, Keys, Request, databases, hashes, sorted_sets, streams, strings};
 use crate::draft::{Draft, Fixed};
+use crate::resp::reply::Reply;
 use crate::resp::words::{option_name, parse_integer};
 
 /// What one [replay] may use.

@@ -190,7 +190,9 @@ impl<'a> Follower<'a> {
         }
         units.retain(|unit| !unit.writes.is_empty());
         // Only a stop needs to know, and it takes reads of the pool.
-        if !units.is_empty() && !(self.is_stopping && self.mirror.may_be_expiry(&units, &self.primary)?) {
+        let is_unwritten =
+            units.is_empty() || (self.is_stopping && self.mirror.may_be_expiry(&units, &self.primary)?);
+        if !is_unwritten {
             self.written_until = last_write_end;
         }
         let writes: usize = units.iter().map(|unit| unit.writes.len()).sum();

@@ -359,6 +359,8 @@ fn a_backup_whose_clock_is_ahead_prunes_no_recent_point() {
     let vault = Vault::start(&[]);
     let times = [(); 3].map(|()| vault.back_up());
     let backup = || vault.pool.command(&["backup", &vault.directory, "--keep", "7d"]);
+    // Then its clock and the gateway's are tied.
+    ["meta0", "mender0"].into_iter().for_each(|name| vault.pool.kill(name));
     crate::clocks::set_wrong_clock(&vault.pool, 30 * 24 * crate::clocks::HOUR_S);
     succeeds(&mut crate::clocks::with_wrong_clock(&vault.pool, backup()));
     // This one looks for a prune before it has made a point.

@@ -25,13 +25,18 @@ fn fill(pool: &Pool) {
 fn lose_a_node(pool: &Pool) {
     let lose = async |server: &client::Server| {
         let root = server.get("log").await.ok()??.value;
-        let top = Collection::decode(&root).unwrap().root().top()?;
+        let tree = Collection::decode(&root).unwrap().root().clone();
+        let (mut first, mut others) = (tree.top().filter(|_| tree.listing().is_none())?, 0);
         // Its site comes behind two flags and a count, and ends with its hash slot.
         let (site, slot) = (&root[10..28], HashSlot(u16::from_be_bytes([root[26], root[27]])));
         let key_of =
             |id: tree::NodeId| server.node().geometry.hidden_key(slot, &[site, &id.to_bytes()].concat());
-        let top = Node::decode(&server.get(key_of(top)).await.ok()??.value).unwrap();
-        let (first, _) = top.links().next().filter(|_| top.links().count() > 2)?;
+        loop {
+            let node = Node::decode(&server.get(key_of(first)).await.ok()??.value).unwrap();
+            let Some((child, _)) = node.links().next() else { break };
+            (first, others) = (child, others + node.links().count() - 1);
+        }
+        (others > 2).then_some(())?;
         server.delete(key_of(first)).await.ok()
     };
     eventually("a node is lost", || with_server(pool, lose).is_some());

@@ -13,7 +13,6 @@ fn no_copy_of_a_mirrors_target_lets_the_mirror_in_and_no_import_removes_its_mark
     pool.run(&["export", &pool.path("empty")]);
     tell(&pool, each("SET seat free,SELECT 3,SET ppool-mirror mine"));
     Mirror::start(&pool, &target, &[]).stop();
-    assert_eq!(in_database(&target, "3").call(&["GET", "ppool-mirror"]), Reply::text("mine"));
     standby.run(&["backup", &directory]);
     standby.run(&["export", &own]);
     standby.run(&["export", "--rdb", &snapshot]);
@@ -24,6 +23,7 @@ fn no_copy_of_a_mirrors_target_lets_the_mirror_in_and_no_import_removes_its_mark
         assert!(mark_on(&target).is_null(), "{copy}");
     }
     refuses(&mut pool.command(&["mirror", &target]), "has been promoted");
+    assert_eq!(in_database(&target, "3").call(&["GET", "ppool-mirror"]), Reply::text("mine"));
 }
 
 #[test]
