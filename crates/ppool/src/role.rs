@@ -2,7 +2,12 @@
 
 use client::Database;
 
-use crate::{mirror, upgrade_mark};
+use crate::upgrade_mark;
+
+/// The name of a mirror's mark on its target, and the start of those of the parts that are stored beside it.
+pub const MIRROR_MARK: &str = "ppool-mirror";
+/// Few applications look there. A server that lacks it has the mark in database 0.
+pub const MIRROR_DATABASE: u64 = 15;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role<'a> {
@@ -20,11 +25,17 @@ impl Role<'_> {
     pub fn of(key: &[u8]) -> Role<'_> {
         match Database::of(key) {
             None => Role::Setting,
-            Some((database, name)) if mirror::is_mark(database, name) => Role::Mark,
+            Some((database, name)) if is_of_mirror(database, name) => Role::Mark,
             Some((Database::FIRST, name)) if upgrade_mark::is_mark(name) => Role::Mark,
             Some((database, name)) => Role::Data(database, name),
         }
     }
+}
+
+fn is_of_mirror(database: Database, name: &[u8]) -> bool {
+    name.strip_prefix(MIRROR_MARK.as_bytes())
+        .is_some_and(|rest| rest.is_empty() || rest.starts_with(b":part:"))
+        && [0, MIRROR_DATABASE].contains(&database.number().into())
 }
 
 /// A key, for a message.

@@ -18,6 +18,7 @@ mod settings;
 mod source;
 mod store;
 mod survey;
+mod time;
 
 pub use self::args::Args;
 pub use self::collections::import_large;
@@ -27,7 +28,8 @@ pub use self::import::{ImportArgs, import, load};
 pub use self::pass::{Cutter, Hand};
 pub use self::redis_snapshot::{reader, records};
 pub use self::rounds::{Earlier, Incomplete, Lasting, Rounds, parse_interval};
-pub use self::series::{BackupArgs, ListArgs, Moment, PruneArgs, backup, list, prune};
+pub use self::series::{BackupArgs, ListArgs, PruneArgs, backup, list, prune};
 pub use self::source::Source;
 pub use self::store::{Manner, store};
 pub use self::survey::{await_level, keeping_room, lift_limit, name_unfit_keys};
+pub use self::time::Moment;

@@ -15,7 +15,7 @@ use gateway::metrics::prometheus_client::metrics::MetricType;
 use gateway::metrics::prometheus_client::metrics::counter::Counter;
 use replica::ClockConfig;
 
-use super::series::Moment;
+use super::time::Moment;
 use crate::diagnosis;
 use crate::options::parse_seconds;
 use crate::role::quoted;

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use super::choice::Choice;
 use super::file::{self, Entry};
 use super::redis_snapshot::{self, Leave};
-use super::series::{Moment, Restore};
+use super::series::Restore;
+use super::time::Moment;
 
 enum Input {
     File(File),

@@ -9,7 +9,6 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use client::Database;
 use serde::{Deserialize, Serialize};
 
 use super::evictions::{ADVICE, Evictions, Memory};
@@ -17,17 +16,8 @@ use super::spool::{Batch, Command, commands_in};
 use super::{RETRY_AFTER, STOP_PATIENCE};
 use crate::follow::wire::{Reply, Wire, nonsense, put_command};
 use crate::follow::{Connection, Source, is_lasting, refusal};
+use crate::role::{MIRROR_DATABASE as DATABASE, MIRROR_MARK as NAME};
 use crate::stop::Stop;
-
-pub const NAME: &str = "ppool-mirror";
-/// Few applications look there. A server that lacks it has the mark in database 0.
-const DATABASE: u64 = 15;
-
-/// Whether a key is a mark, or a part that is stored beside one.
-pub fn is_mark(database: Database, name: &[u8]) -> bool {
-    name.strip_prefix(NAME.as_bytes()).is_some_and(|rest| rest.is_empty() || rest.starts_with(b":part:"))
-        && [0, DATABASE].contains(&database.number().into())
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {

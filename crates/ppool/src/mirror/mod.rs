@@ -23,7 +23,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
-pub use self::mark::is_mark;
 use self::shadow::Shadow;
 use self::spool::Spool;
 use self::target::Target;

@@ -16,7 +16,7 @@ use super::mark::{self, Mark, Session, TooLarge};
 use super::spool::{Batch, Command, Spool, commands_in};
 use crate::backup::Earlier;
 use crate::follow::{Source, is_lasting};
-use crate::role::Role;
+use crate::role::{MIRROR_MARK, Role};
 use crate::stop::Stop;
 
 /// One step of a pool adds at most 1 MiB to a collection, where a short member counts twice and has a hash.
@@ -34,7 +34,7 @@ pub struct Target<'a> {
 }
 
 fn piece_names(part: u64) -> [String; PIECES] {
-    std::array::from_fn(|piece| format!("{}:part:{part}:{piece}", mark::NAME))
+    std::array::from_fn(|piece| format!("{}:part:{part}:{piece}", MIRROR_MARK))
 }
 
 impl<'a> Target<'a> {
@@ -88,7 +88,7 @@ impl<'a> Target<'a> {
             }
             self.session.read_mark()?;
         };
-        let key = Database::new(self.session.database).unwrap_or_default().key(mark::NAME.as_bytes());
+        let key = Database::new(self.session.database).unwrap_or_default().key(MIRROR_MARK.as_bytes());
         if read_own(key)?.is_some_and(|text| serde_json::from_slice(&text).ok() == self.session.mark) {
             self.session.commit(&Batch::default(), before)?;
             bail!("{} is a gateway of this very pool", self.session);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::format::Reader;
-use super::time::Moment;
+use crate::backup::time::Moment;
 
 /// `backup` holds it for as long as it runs.
 const WRITER_LOCK: &str = "backup.lock";

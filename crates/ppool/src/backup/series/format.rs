@@ -26,8 +26,8 @@ use client::internal::{Contents, Mark};
 use client::{Server, ValueKind};
 use crc_fast::CrcAlgorithm;
 
-use super::time::Moment;
 use crate::backup::file::Entry;
+use crate::backup::time::Moment;
 
 const MAGIC: &[u8; 8] = b"PPOOLBAK";
 const VERSION: u32 = 1;

@@ -11,8 +11,8 @@ use client::internal::{Collection, Contents};
 use tree::{Node, NodeId};
 
 use super::format::{DAMAGED, Heading, Stored};
-use super::time::Moment;
 use crate::backup::file::Entry;
+use crate::backup::time::Moment;
 
 /// What a bucket has of large collections.
 enum Part {

@@ -21,10 +21,8 @@ mod keep;
 mod list;
 mod prune;
 mod restore;
-mod time;
 
 pub use self::keep::{BackupArgs, backup};
 pub use self::list::{ListArgs, list};
 pub use self::prune::{PruneArgs, prune};
 pub use self::restore::Restore;
-pub use self::time::Moment;

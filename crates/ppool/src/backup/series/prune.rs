@@ -14,9 +14,9 @@ use super::directory::{Directory, Hold, Point, Points};
 use super::format::{Draft, Footer, Heading, Writer};
 use super::inventory::{Changes, Inventory};
 use super::list::Survey;
-use super::time::Moment;
 use crate::backup::partial::Partial;
 use crate::backup::rounds::Incomplete;
+use crate::backup::time::Moment;
 use crate::job::Job;
 use crate::say::say;
 

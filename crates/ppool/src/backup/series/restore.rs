@@ -18,9 +18,9 @@ use tree::{Node, NodeId};
 use super::chain::{Chain, Live};
 use super::directory::{Directory, Hold};
 use super::format::{DAMAGED, take_item};
-use super::time::Moment;
 use crate::backup::choice::Choice;
 use crate::backup::file::Entry;
+use crate::backup::time::Moment;
 
 /// The nodes on the path to a leaf are needed again for the next one.
 const NODES_AT_HAND_MAX: usize = 256;
