@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use fabric::{Flush, Host};
+use futures::future::join_all;
 use layout::{Map, Scratch, WitnessBox};
 use replica::board;
 
-use super::common::{Error, PATIENCE, find_map, holds_data, newest_map, visit};
+use super::common::{Error, PATIENCE, find_map, holds_data, look_at, newest_map, visit};
 use crate::boxes::session::Identity;
 use crate::membership::requests::Request;
 
@@ -19,6 +20,11 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
     let sealed = layout::seal(&request);
     if let Some(objection) = request.objection(&map) {
         return Err(Error::Refused(objection));
+    }
+    if is_granted(&map) && !reaches_most_voters(&*host, &map).await {
+        return Err(Error::Refused(
+            "too few boxes answer to tell whether the pool is so already; see `ppool status`".into(),
+        ));
     }
     if let Request::Add { address, .. }
     | Request::AddWitness { address, .. }
@@ -64,4 +70,13 @@ pub async fn request(host: Rc<dyn Host>, addresses: &[String], request: Request)
     let silence =
         || Error::Refused("no mender took the request; check that one is running, and its log".into());
     is_granted(&map).then_some(()).ok_or_else(silence)
+}
+
+/// Without those, the boxes that a command reaches may all have an old map.
+async fn reaches_most_voters(host: &(dyn Host + 'static), map: &Map) -> bool {
+    let voters = map.members().filter(|(box_id, _)| map.voters.all().contains(*box_id));
+    let looks = voters.map(async |(box_id, member)| {
+        look_at(host, &member.address, async |link| board::shown(link).await.ok()).await.map(|_| box_id)
+    });
+    map.voters.is_majority(join_all(looks).await.into_iter().flatten().collect())
 }

@@ -6,19 +6,20 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use client::{Server, TAG_KEYS_MAX, TAG_VALUE_BYTES_MAX, ValueKind};
 use fabric::Flush;
 use futures::future::join_all;
 use futures::{TryStreamExt, stream};
 use indicatif::HumanBytes;
-use layout::{Geometry, LEVEL_MAX, LevelLimit, Map};
+use layout::{Geometry, LEVEL_MAX, LevelLimit, Map, PartitionId};
 use mender::admin;
 use replica::Lease;
 
 use super::file::Entry;
 use super::source::Source;
 use crate::options::patiently;
-use crate::role::Role;
+use crate::role::{Role, quoted};
 use crate::say::say;
 
 /// An index that has not changed for so long is not going to.
@@ -252,9 +253,12 @@ pub async fn await_level(server: &Server, level: u8) -> bool {
     least_level(&node.map()) >= level
 }
 
+/// A large collection is there twice until its new value is whole. For each partition, the most bytes that this takes, and the key.
+type Doubles = BTreeMap<PartitionId, (u64, Bytes)>;
+
 /// Returns the [level to spare](spare_level).
 async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize) -> Result<u8> {
-    if let Ok(level) = spare_level(server, fill.level, &fill.bytes).await? {
+    if let Ok(level) = spare_level(server, fill.level, &fill.bytes, &Doubles::new()).await? {
         return Ok(level);
     }
     // Keys that are replaced give their room back, or an import that had stopped could not be run again.
@@ -270,27 +274,38 @@ async fn check_room(server: &Server, source: &Source, fill: &Fill, depth: usize)
             item => item.map(|item| item.value.len()),
         };
         let bytes = value_bytes.map_or(0, |bytes| stored_bytes(geometry, key, bytes) + ENTRY_BYTES);
-        Ok((geometry.locate(key).0.partition, bytes))
+        Ok((geometry.locate(key).0.partition, bytes, entry.is_partial().then(|| Bytes::copy_from_slice(key))))
     };
-    let mut bytes = fill.bytes.clone();
+    let (mut bytes, mut doubles) = (fill.bytes.clone(), Doubles::new());
     let mut replaced = stream::iter(live(server, source)?).map_ok(replaced_bytes).try_buffer_unordered(depth);
-    while let Some((partition, replaced_bytes)) = replaced.try_next().await? {
+    while let Some((partition, replaced_bytes, large)) = replaced.try_next().await? {
         let left = &mut bytes[partition.0 as usize];
         *left = left.saturating_sub(replaced_bytes);
+        let double = large
+            .filter(|_| replaced_bytes > 0)
+            .map(|key| (replaced_bytes.min(fill.bytes[partition.0 as usize]), key));
+        if double.as_ref() > doubles.get(&partition) {
+            doubles.extend(double.map(|it| (partition, it)));
+        }
     }
     for _ in 0..SWEEPS_MAX {
         server.node().era().leases().for_each(|lease| replica::board::ask_for_sweep(&lease.link));
         tokio::time::sleep(SWEEP_TIME).await;
-        if let Ok(level) = spare_level(server, fill.level, &bytes).await? {
+        if let Ok(level) = spare_level(server, fill.level, &bytes, &doubles).await? {
             return Ok(level);
         }
     }
-    spare_level(server, fill.level, &bytes).await?.or_else(|complaint| bail!(complaint))
+    spare_level(server, fill.level, &bytes, &doubles).await?.or_else(|complaint| bail!(complaint))
 }
 
 /// The highest level that takes at most half of the room which each box has after its share of `bytes`. Those are by
 /// partition, at `level`. The inner error names a box that has no room for its share.
-async fn spare_level(server: &Server, level: u8, bytes: &[u64]) -> Result<Result<u8, String>> {
+async fn spare_level(
+    server: &Server,
+    level: u8,
+    bytes: &[u64],
+    doubles: &Doubles,
+) -> Result<Result<u8, String>> {
     let map = server.node().map();
     let addresses = Vec::from_iter(map.members().map(|(_, member)| member.address.clone()));
     let status = admin::status(server.node().context.host.clone(), &addresses).await?;
@@ -304,6 +319,15 @@ async fn spare_level(server: &Server, level: u8, bytes: &[u64]) -> Result<Result
                 HumanBytes(needed),
                 it.address,
                 HumanBytes(room)
+            )));
+        }
+        if let Some((double, key)) = map.replicas_on(box_id).filter_map(|(id, ..)| doubles.get(&id)).max()
+            && room < needed + double
+        {
+            return Ok(Err(format!(
+                "{} has no room for the old and the new {} side by side, so nothing was imported; delete that key first, or add boxes",
+                it.address,
+                quoted(key)
             )));
         }
         let member = map.member(box_id).expect("it was just found");

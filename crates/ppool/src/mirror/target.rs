@@ -221,7 +221,7 @@ impl<'a> Target<'a> {
     /// leaves `mark`.
     fn apply_part(&mut self, part: &[u8], mut start: usize, ending: Batch, mark: Mark) -> Result<()> {
         let commands = commands_in(part).collect::<Result<Vec<_>>>()?;
-        let mut most = commands.len();
+        let (mut most, mut has_deleted_for) = (commands.len(), None);
         loop {
             let (end, mut batch) = (commands.len().min(start + most), Batch::default());
             commands.iter().take(end).skip(start).for_each(|command| batch.push_command(command));
@@ -234,6 +234,18 @@ impl<'a> Target<'a> {
             };
             match self.session.commit(&batch, Some(next)) {
                 Err(error) if error.is::<TooLarge>() && end > start + 1 => most = (end - start) / 2,
+                // The first keys of a large tag can grow only so far in a pool, unless they are stored anew.
+                Err(error)
+                    if error.is::<TooLarge>()
+                        && let Some(Command { database, words }) =
+                            commands.get(start).filter(|it| it.words[0] == "SET")
+                        && has_deleted_for.replace(start) != Some(start) =>
+                {
+                    let mut delete = Batch::default();
+                    delete.push(*database, &[b"DEL", &words[1]]);
+                    self.session
+                        .commit(&delete, Some(Mark { instant: None, commands_done: start, ..self.mark() }))?;
+                }
                 Ok(()) if !is_last => start = end,
                 outcome => return outcome,
             }

@@ -368,3 +368,19 @@ fn a_backup_whose_clock_is_ahead_prunes_no_recent_point() {
     vault.await_next();
     assert_eq!(vault.times()[..3], times);
 }
+
+#[test]
+fn a_restore_that_has_no_room_for_both_values_of_a_large_collection_changes_nothing() {
+    let vault = Vault::start(&["--box-size", "64M"]);
+    let status = vault.pool.status();
+    let pushes = status["capacity_bytes"].as_u64().unwrap() / 3 * 55 / 100 / 100_000;
+    (0..pushes).for_each(|_| vault.tell([[words("RPUSH ledger"), vec![vec![b'x'; 1000]; 100]].concat()]));
+    vault.tell([words("SET wallet 100")]);
+    vault.back_up();
+    vault.tell([words("SET wallet 0")]);
+    refuses(
+        &mut vault.pool.command(&["import", &vault.directory]),
+        "\"ledger\" side by side, so nothing was imported",
+    );
+    assert_eq!(vault.pool.run(&["get", "wallet"]).trim_end(), "0");
+}

@@ -80,3 +80,15 @@ fn a_command_that_the_target_refuses_is_named_with_its_key() {
     tell(&pair.pool, each("SET seat free,RPUSH queue ann"));
     Mirror::begin(&pair.pool, &pair.address, &[]).ends_with(2, "(for RPUSH queue)");
 }
+
+#[test]
+fn the_first_keys_of_a_tag_reach_a_second_pool_once_they_have_grown() {
+    let (pool, standby) = (start_patient(&["--box-size", "256M"]), start_patient(&["--box-size", "256M"]));
+    let target = standby.node("gateway0").addr;
+    for bit in [7, 7_200_000] {
+        (0..24).for_each(|day| tell(&pool, each(&format!("DEL {{visits}}{day}"))));
+        (0..24).for_each(|day| tell(&pool, each(&format!("SETBIT {{visits}}{day} {bit} 1"))));
+        Mirror::start(&pool, &target, &[]).stop();
+    }
+    assert_same(contents(&mut standby.redis()), contents(&mut pool.redis()));
+}
