@@ -80,14 +80,11 @@ fn keys_are_reaped_under_the_cap() {
 /// The box that is left has missed the cap, so its map says that there is none.
 #[test]
 fn a_map_that_most_boxes_do_not_confirm_grants_nothing() {
-    let mut pool = Pool::start(&[]);
-    pool.kill("box0");
+    let pool = Pool::start(&[]);
+    pool.freeze("box0");
+    eventually("it is out", || pool.status()["boxes"][0]["state"] == "unreachable");
     pool.run(&["pace", "1M"]);
     ["mender0", "meta0", "gateway0", "box1", "box2"].into_iter().for_each(|name| pool.kill(name));
-    pool.revive("box0");
-    eventually("it says why it fails", || {
-        let output = testkit::finish(&mut pool.command(&["pace", "off"]));
-        assert!(!output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("too few boxes answer to tell")
-    });
+    pool.thaw("box0");
+    testkit::refuses(&mut pool.command(&["pace", "off"]), "does not answer");
 }
