@@ -7,7 +7,7 @@ mod fields;
 mod intents;
 pub(crate) mod large_tags;
 mod layers;
-mod limits;
+pub(crate) mod limits;
 pub(crate) mod node_cache;
 mod overflow;
 mod span;
