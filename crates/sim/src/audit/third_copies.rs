@@ -6,53 +6,47 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use fabric::wire::Verb;
-use layout::{Bucket, Entry, Header, Map, Role};
-use protocol::{Rank, Replica, ReplicaSet};
+use layout::{Bucket, Entry, Header, Role};
+use protocol::Rank;
 
 use super::Auditor;
 use crate::anatomy::{MapFacts, Place, ReplicaFacts, StateFacts};
 use crate::machine::{Access, Observer};
 
-/// A state that a replica has been given, with the position and the box of that replica.
-type Holding = (StateFacts, Replica, String);
-
-/// What the replicas of each child have been given.
+/// The states that each box has been given of each child.
 #[derive(Default)]
-pub(super) struct ChildStates(RefCell<BTreeMap<(Bucket, Rank), Vec<Holding>>>);
-
-/// The replica whose slot a swap is for.
-fn target_of<'a>(map: &'a Map, access: &Access, bucket: Bucket) -> Option<ReplicaFacts<'a>> {
-    map.replicas(bucket.partition).find(|it| it.address == access.target.address)
-}
+pub(super) struct ChildStates(RefCell<BTreeMap<(Bucket, Rank, String), StateFacts>>);
 
 impl Auditor {
     pub(super) fn note_child_state(&self, access: &Access, bucket: Bucket, head: u64) {
         if bucket.index >= self.plan.geometry.buckets_per_partition
-            && let Some(map) = self.newest_map()
-            && let Some(target) = target_of(&map, access, bucket)
             && let Some(state) = self.anatomy(access.target).state(bucket, head)
         {
-            let mut states = self.child_states.0.borrow_mut();
-            let holdings = states.entry((bucket, state.rank)).or_default();
-            holdings.push((state, target.position, target.address.into()));
+            self.child_states
+                .0
+                .borrow_mut()
+                .insert((bucket, state.rank, access.target.address.clone()), state);
         }
     }
 
-    /// Whether a swap amid a doubling gives a child the very state that two other replicas hold, or have held. That one is
-    /// committed, so a server may hand it to a replica that is about to shed, whatever this has promised.
+    /// Whether a swap amid a doubling gives a child the very state that two other replicas durably hold, or have gone on from.
+    /// That one is committed, so a server may hand it to a replica that is about to shed, whatever this has promised.
     pub(super) fn raises_child(&self, access: &Access, bucket: Bucket, head: u64) -> bool {
         let Some(map) = self.newest_map().filter(|map| map.parent(bucket).is_some()) else { return false };
         let Some(state) = self.anatomy(access.target).state(bucket, head) else { return false };
-        let holding = |replica: ReplicaFacts| {
-            let model = self.running_box(&replica)?;
-            let head = model.word(self.plan.slot(replica.array, bucket.index));
-            Some((self.anatomy(model).state(bucket, head)?, replica.position, replica.address.into()))
+        let has_had_it = |replica: &ReplicaFacts| {
+            let held = self.running_box(replica).and_then(|model| {
+                self.anatomy(model).state(bucket, model.word(self.plan.slot(replica.array, bucket.index)))
+            });
+            let given =
+                self.child_states.0.borrow().get(&(bucket, state.rank, replica.address.into())).cloned();
+            self.rank_of(replica, bucket) >= Some(state.rank)
+                && held.iter().chain(&given).any(|it| it.is_same_as(&state))
         };
-        let earlier = self.child_states.0.borrow().get(&(bucket, state.rank)).cloned().unwrap_or_default();
-        let holdings = map.replicas(bucket.partition).filter_map(holding).chain(earlier);
-        let others = holdings
-            .filter(|(held, _, address)| held.is_same_as(&state) && *address != access.target.address);
-        others.fold(ReplicaSet::EMPTY, |positions, (_, position, _)| positions.with(position)).len() >= 2
+        let others = map
+            .replicas(bucket.partition)
+            .filter(|it| !it.is_incoming && it.address != access.target.address);
+        others.filter(has_had_it).count() >= 2
     }
 }
 
