@@ -155,7 +155,7 @@ impl Coordinator {
         prepared: Result<Prepared<T>, Error>,
     ) -> Result<Option<Result<T, Error>>, Error> {
         let ending = match prepared {
-            Ok((output, true)) => Ok((output, self.commit(attempt).await)),
+            Ok((output, true)) => Ok((output, self.commit(attempt, self.deadline).await)),
             Ok((output, false)) => self.confirm(attempt.id).await.map(|fate| (output, Ok(fate))),
             Err(error) => Err(error),
         };
@@ -389,8 +389,12 @@ impl Coordinator {
         self.stamp.update(|latest| latest.max(met));
     }
 
-    /// A commit may be sent again, for only one can find the decision pending.
-    pub(super) async fn commit(&self, &Attempt { id, overdue_at, .. }: &Attempt) -> Result<Ending, Error> {
+    /// A commit may be sent again, for only one can find the decision pending. The first must leave by `leaves_by`.
+    pub(super) async fn commit(
+        &self,
+        &Attempt { id, overdue_at, .. }: &Attempt,
+        leaves_by: Time,
+    ) -> Result<Ending, Error> {
         // After a pause the first write may get no answer, and a commit would then be in doubt for no reason.
         if self.shared.host().now() > overdue_at {
             match self.confirm(id).await {
@@ -413,7 +417,7 @@ impl Coordinator {
             // It is not sent too late for any member. Once it has been, it is followed up for as long as one waits.
             let mut errand =
                 self.errand().with_recall(Some(&recall).filter(|_| !(in_doubt && self.is_folded())));
-            errand.deadline = first_deadline.filter(|_| !in_doubt).unwrap_or(self.deadline);
+            errand.deadline = if in_doubt { self.deadline } else { first_deadline.unwrap_or(leaves_by) };
             match errand.call([anchor], Needs::HEADER_ONLY, trail, commit).await {
                 Ok(decision) => match decision.fate(in_doubt) {
                     Fate::Applied => break Ending::Committed,

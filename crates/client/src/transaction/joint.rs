@@ -37,7 +37,7 @@ use crate::types::CALL_KEYS_MAX;
 use crate::update::desk::Desk;
 use crate::update::{LAPSED, Needs, ShortValues, Staged, Update, short_values};
 
-/// The legs have this share of the time.
+/// The legs have this share of the time, and so has the commit until it has been sent.
 const LEGS_SHARE: u32 = 8;
 
 /// The run of one leg. It may be repeated, on any thread. `None` calls the transaction off.
@@ -116,25 +116,28 @@ pub async fn run_jointly<T: Send + 'static>(
         refusal = (now.has_passed(right_until_ms) || now.is_disputed(right_until_ms))
             .then_some(Error::ClocksDisagree);
     }
+    // Its keys wait meanwhile.
+    let soon = || deadline.min(shared.host().now() + time_for_legs);
     let refusal = match refusal {
-        None if is_pool_whole(shared) && may_commit(&outputs) => match coordinator.commit(&attempt).await {
-            Ok(Ending::Committed) => {
-                let are_applied = coordinator.end_legs(&attempt, sent, Fate::Applied, deadline, summon).await;
-                return Ok((outputs, are_applied));
+        None if is_pool_whole(shared) && may_commit(&outputs) => {
+            match coordinator.commit(&attempt, soon()).await {
+                Ok(Ending::Committed) => {
+                    let are_applied =
+                        coordinator.end_legs(&attempt, sent, Fate::Applied, deadline, summon).await;
+                    return Ok((outputs, are_applied));
+                }
+                Err(Error::Unknown) => {
+                    sent.iter().for_each(|it| attempt.note_sent(it.number, Arc::default()));
+                    coordinator.tidy_up(&attempt, Fate::Unknown);
+                    return Ok((outputs, vec![false; sent.len()]));
+                }
+                outcome => outcome.err(),
             }
-            Err(Error::Unknown) => {
-                sent.iter().for_each(|it| attempt.note_sent(it.number, Arc::default()));
-                coordinator.tidy_up(&attempt, Fate::Unknown);
-                return Ok((outputs, vec![false; sent.len()]));
-            }
-            outcome => outcome.err(),
-        },
+        }
         refusal => refusal,
     };
     // The caller's next writes would otherwise meet these intents.
-    coordinator
-        .end_legs(&attempt, sent, Fate::Dropped, deadline.min(shared.host().now() + time_for_legs), summon)
-        .await;
+    coordinator.end_legs(&attempt, sent, Fate::Dropped, soon(), summon).await;
     Err(match refusal {
         Some(MEETS_DEADLINE) => Apart::Deadline,
         Some(Error::Unavailable | Error::Unknown) => Apart::Late,

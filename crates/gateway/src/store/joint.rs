@@ -70,6 +70,11 @@ impl Store {
         };
         let server = self.for_caller(Access::Write, call.server);
         let (done, are_applied) = server.update_jointly(legs.collect(), closes, has_room).await?;
+        // The first leg is applied by the commit. If that is in doubt all may be dropped, and a later write would leave a hole.
+        if !are_applied[0] {
+            self.overdue_since.update(|since| since.or(Some(worker.now())));
+            self.lost_time.set(worker.timeout);
+        }
         self.account.owe(done.footprint_bytes());
         let mut outputs = Vec::with_capacity(done.len());
         for (done, is_applied) in done.into_iter().zip(are_applied) {

@@ -7,7 +7,7 @@
 //! thread's workspace, for which it waits its turn. A write is sent only once its reply has a [`Promise`].
 //!
 //! **Time.** A call ends within the timeout, which includes its waits for a place, for the pool and for the workspace. Once
-//! calls that failed have held a pipeline up for about that long, or the gateway has been paused, the commands
+//! calls that failed have held a pipeline up for about that long, or the gateway has been paused, or a batch is in doubt, the commands
 //! behind them are **overdue**: their client may have given up, and written something newer by another way. An
 //! overdue write is refused. An overdue read can do no harm and gets a short try, so healthy boxes still answer. However short
 //! the wait, no write leaves for a [caller](crate::patience::caller) that has given up.

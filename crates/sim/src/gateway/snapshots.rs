@@ -1,13 +1,13 @@
 //! An `MGET` across tags shows its keys as they were at one instant, though it is made of gets.
 
+use client::HashSlot;
 use futures::future::join_all;
 
 use super::calm::{ONE_WAY, play};
-use super::cut_batches::{play_on_six_boxes, two_boxes_and_keys_elsewhere};
+use super::cut_batches::play_on_six_boxes;
 use super::order::Sighting;
 use super::{Client, Clocks, PIPELINE_DEPTH_MAX, Scene, run_seeds};
-use crate::pool::Pool;
-use crate::recipe::{Recipe, ms};
+use crate::recipe::ms;
 
 const READERS: usize = 8;
 
@@ -82,17 +82,16 @@ fn a_snapshot_shows_all_of_a_transaction_or_none() {
     });
 }
 
-/// The links to the boxes of one key are held up at each moment of an `MGET` in turn, while another gateway writes both keys.
+/// The home of one key is held up at each moment of an `MGET` in turn, while another gateway writes both keys.
 #[test]
 fn a_snapshot_whose_gets_lie_on_both_sides_of_a_transaction_shows_all_of_it_or_none() {
-    // A get that did without a late box would leave the command to a transaction.
-    let is_patient = |recipe: &mut Recipe| recipe.client.timing.suspect_after = ms(400);
     for (held_after, is_cached) in (0..4).flat_map(|trips| [(trips, false), (trips, true)]) {
-        let verdict = play_on_six_boxes(is_patient, async move |scene: Scene| {
-            let Pool { world, network, .. } = &*scene.pool;
-            let (out, far) = two_boxes_and_keys_elsewhere(&scene.pool, "near");
-            let keys = [far[0].clone(), "near".into()];
-            let [mut reader, mut writer] = [0, 1].map(|thread| scene.connect_with(thread, 10_000));
+        let verdict = play_on_six_boxes(2, async move |scene: Scene| {
+            let world = &scene.pool.world;
+            let home = |key: &String| HashSlot::of(key.as_bytes()).index() * 2 / HashSlot::COUNT;
+            let key_at = |thread| (0..).map(|number| format!("k{number}")).find(|key| home(key) == thread);
+            let keys = [0, 1].map(|thread| key_at(thread).expect("each thread has keys"));
+            let [mut reader, mut writer] = [0, 2].map(|thread| scene.connect_with(thread, 10_000));
             let set_both = |number| [format!("MSET {} {number} {} {number}", keys[0], keys[1])];
             writer.pipeline(&set_both(1)).await;
             world.sleep(ms(100)).await;
@@ -101,10 +100,7 @@ fn a_snapshot_whose_gets_lie_on_both_sides_of_a_transaction_shows_all_of_it_or_n
             }
             let transfer = async {
                 world.sleep(2 * ONE_WAY * held_after).await;
-                let gateway = scene.threads.borrow()[0].process.clone();
-                for model in &out {
-                    network.cut(Some(gateway.clone()), Some(model.process()), world.now() + ms(200));
-                }
+                scene.threads.borrow()[1].process.pause_until(world.now() + ms(200));
                 world.sleep(ms(20)).await;
                 writer.pipeline(&set_both(2)).await
             };
