@@ -195,6 +195,7 @@ impl Mender {
             membership::tally::run(leader).boxed_local(),
             rejoin::refill::run(leader).boxed_local(),
             membership::relocate::run(leader).boxed_local(),
+            membership::retire::run(leader).boxed_local(),
             growth::grow::run(leader).boxed_local(),
             membership::requests::run(leader).boxed_local(),
             repair::stand_in::run(leader).boxed_local(),

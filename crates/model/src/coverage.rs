@@ -26,7 +26,7 @@ branches! {
     CopyDone, CopySwaps, CopyRefused,
     FateApplied, FateDropped, FateUnknown,
     CatchUpPasses, CatchUpRaises, CatchUpCommits, CatchUpQuarantines, CatchUpWaits, CatchUpRestores,
-    RejoinEnds, MoveEnds, PassRepeats, DiskBelieved, OldDiskBelieved, RepairReplaces,
+    RejoinEnds, MoveEnds, RetirementEnds, PassRepeats, DiskBelieved, OldDiskBelieved, RepairReplaces,
 }
 
 impl Branch {

@@ -25,6 +25,9 @@ pub enum Change {
     /// Some step has found the replica damaged, and quarantines it so that it can be repaired.
     Quarantine(Replica, Option<Rank>),
     BeginMove(Replica),
+    BeginRetirement(Replica),
+    AbandonRetirement,
+    EndRetirement,
     /// A server that has the map with this index gets a veto, or finds one, and does without the incoming replica.
     Veto(usize),
     RepeatPass,
@@ -77,6 +80,15 @@ pub fn changes(world: &World, config: &Config, offer: &mut impl FnMut(Change)) {
     }
     if budget.moves > 0 && membership.moving().is_none() {
         Replica::POSITIONS.into_iter().for_each(|position| offer(Change::BeginMove(position)));
+    }
+    if budget.retirements > 0 && membership.can_retire() {
+        Replica::POSITIONS.into_iter().for_each(|position| offer(Change::BeginRetirement(position)));
+    }
+    if budget.give_ups > 0 && membership.retiring().is_some() {
+        offer(Change::AbandonRetirement);
+    }
+    if world.level.is_some() && map.ruling != Some(Ruling::Veto) {
+        offer(Change::EndRetirement);
     }
     for (index, map) in world.maps.iter().enumerate().filter(|_| budget.vetoes > 0) {
         if map.membership.pass().is_some()
@@ -145,6 +157,7 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
         }
         Change::GiveUp(replica) => {
             world.budget.give_ups -= 1;
+            world.has_retired = false;
             map.membership.give_up(replica);
             map.disks[replica] = None;
             if replica != Replica::Incoming && !may_have_committed(world, &map) {
@@ -162,6 +175,21 @@ pub fn apply(world: &mut World, change: Change, config: &Config, coverage: &Cove
                 let images = retired.map(|disk| world.disks[disk].images);
                 world.disks[incoming].images = images.fold(StateSet::default(), StateSet::union);
             }
+        }
+        Change::BeginRetirement(position) => {
+            world.budget.retirements -= 1;
+            map.membership.begin_retirement(position);
+        }
+        Change::AbandonRetirement => {
+            world.budget.give_ups -= 1;
+            map.membership.give_up(Replica::Incoming);
+        }
+        Change::EndRetirement => {
+            coverage.note(Branch::RetirementEnds);
+            let (proof, replica) = world.level.zip(map.membership.retiring()).expect("it was offered");
+            assert!(proof.end(&mut map.membership), "proofs that no longer hold have been dropped");
+            rule(world, pass, Ruling::Consent);
+            (map.disks[replica], world.has_retired) = (None, true);
         }
         Change::Veto(index) => {
             world.budget.vetoes -= 1;

@@ -22,6 +22,8 @@ pub enum Violation {
     WrongFate,
     /// The map gave up the last replica that had a committed state.
     LastCopyGivenUp,
+    /// A replica has retired, and a committed state is not on both that stay.
+    SecondCopyGivenUp,
     /// Two states have one rank.
     RankGivenTwice,
     /// A swap took a replica back to a lower rank.

@@ -4,7 +4,7 @@ use protocol::{Replica, ReplicaSet, Vote};
 
 use crate::config::{Config, Stale};
 use crate::hearing::Hearing;
-use crate::ledger::StateSet;
+use crate::ledger::{StateSet, Violation};
 use crate::world::World;
 
 impl World {
@@ -25,6 +25,9 @@ impl World {
                 };
                 map.held[replica].insert(hearing.state_of(replica), vote, map.membership.generation());
             }
+        }
+        if self.has_retired && self.holders(self.ledger.committed()) < 2 {
+            self.violate(Violation::SecondCopyGivenUp);
         }
         for disk in &mut self.disks {
             disk.images =

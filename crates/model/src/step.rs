@@ -4,7 +4,8 @@
 //! also wait for any time, which covers a swap that lands late. Whatever it would have done next, a new step does.
 
 use protocol::{
-    CatchUp, CaughtUp, Copying, Fenced, Heard, Need, Rank, Read, Repair, Replica, ReplicaSet, View, Write,
+    CatchUp, CaughtUp, Copying, Fenced, Heard, Need, Rank, Read, Repair, Replica, ReplicaSet, Retiring, View,
+    Write,
 };
 
 use crate::config::Config;
@@ -33,6 +34,8 @@ pub enum Act {
     ReplaceWithLost(DiskId, Rank, StateId),
     /// The bucket passes, which finishes the catch-up of this replica.
     Pass(Replica, CaughtUp),
+    /// The bucket is level, so that this retirement may end.
+    Level(Retiring),
 }
 
 /// Finds all that steps under one map can do next.
@@ -53,6 +56,7 @@ impl Steps<'_> {
             self.read(hearing);
             self.scrub(hearing);
             self.restore(hearing);
+            self.level(hearing);
             if world.ledger.writes() < config.writes {
                 self.write(hearing);
             }
@@ -165,6 +169,13 @@ impl Steps<'_> {
         }
     }
 
+    fn level(&mut self, hearing: &Hearing) {
+        let is_due = |it: &Retiring| self.world.level != Some(*it) && it.is_level(&hearing.heard);
+        if let Some(retiring) = Retiring::shown_by(&self.map.membership).filter(is_due) {
+            (self.offer)(Act::Level(retiring), &hearing.heard);
+        }
+    }
+
     fn write(&mut self, hearing: &Hearing) {
         let heard = &hearing.heard;
         if heard.latest().is_err() {
@@ -264,6 +275,7 @@ pub fn apply(world: &mut World, act: Act, coverage: &Coverage) {
             world.swap(disk, state, rank.view);
         }
         Act::Pass(target, proof) => world.caught_up[target] = Some(proof),
+        Act::Level(proof) => world.level = Some(proof),
     }
 }
 

@@ -10,6 +10,7 @@ const TRUE_REMAINS: &[Left] = &[Left::TrueTrace, Left::Exactly];
 
 const OLD_DISK: Budget = Budget { old_disks: 1, ..NO_FAULTS };
 const MOVE: Budget = Budget { moves: 1, ..NO_FAULTS };
+const RETIREMENT: Budget = Budget { retirements: 1, ..NO_FAULTS };
 const VETO: Budget = Budget { vetoes: 1, passes: 1, ..MOVE };
 
 /// Two primaries in each generation, and steps that decide as soon as they have heard.
@@ -111,6 +112,11 @@ pub const SMALL: &[Config] = &[
     Config { name: "move", budget: MOVE, views: 2, must_reach: &[MoveEnds], ..NARROW },
     Config { name: "veto", budget: VETO, must_reach: &[PassRepeats, MoveEnds], ..ONE_WRITE },
     Config { name: "veto-restart", budget: Budget { restarts: 1, passes: 0, ..VETO }, views: 0, ..ONE_WRITE },
+    Config { name: "retirement", budget: RETIREMENT, must_reach: &[RetirementEnds], ..BASE },
+    Config { name: "retirement-veto", budget: Budget { vetoes: 1, passes: 1, ..RETIREMENT }, ..ONE_WRITE },
+    Config { name: "retirement-give-up", budget: Budget { give_ups: 1, ..RETIREMENT }, ..NARROW },
+    Config { name: "retirement-old-disk", budget: Budget { old_disks: 1, ..RETIREMENT }, ..ONE_WRITE },
+    Config { name: "retirement-damage", budget: RETIREMENT, ..DAMAGE },
     Config { name: "move-give-up", budget: Budget { give_ups: 1, ..MOVE }, ..NARROW },
     Config { name: "move-damage", writes: 1, budget: MOVE, must_reach: &[CatchUpWaits], ..DAMAGE },
     Config { name: "rebuild-damage", writes: 1, budget: Budget { give_ups: 2, ..MOVE }, ..DAMAGE_AND_BELIEF },
@@ -199,6 +205,7 @@ const MANY_FAULTS: Budget = Budget {
     power_losses: 0,
     give_ups: 2,
     moves: 3,
+    retirements: 1,
     generations: 1,
     beliefs: 1,
     vetoes: 2,

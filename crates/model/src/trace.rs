@@ -63,6 +63,7 @@ fn describe_act(act: &Act, world: &World) -> String {
         Act::ReplaceWithLost(disk, rank, _) => {
             format!("loses {rank}, but repairs {} with it", name(*disk, world))
         }
+        Act::Level(_) => "finds the pair level".into(),
         Act::Pass(target, _) => format!("passes {target:?}"),
     }
 }

@@ -2,7 +2,9 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use protocol::{Answer, CaughtUp, Generation, Membership, PerReplica, Rank, Replica, ReplicaSet, View, Vote};
+use protocol::{
+    Answer, CaughtUp, Generation, Membership, PerReplica, Rank, Replica, ReplicaSet, Retiring, View, Vote,
+};
 use smallvec::SmallVec;
 
 use crate::config::{Budget, Config};
@@ -69,6 +71,10 @@ pub struct World {
     pub writers: Writers,
     /// What any leader, present or deposed, has finished and may still activate.
     pub caught_up: PerReplica<Option<CaughtUp>>,
+    /// The same for a retirement whose bucket has been found level.
+    pub level: Option<Retiring>,
+    /// A replica has retired, and no disk has gone back or been lost since.
+    pub has_retired: bool,
     pub ledger: Ledger,
     /// The faults that may still happen.
     pub budget: Budget,
@@ -93,6 +99,8 @@ impl World {
             maps: vec![map],
             writers: Writers::default(),
             caught_up: PerReplica::default(),
+            level: None,
+            has_retired: false,
             ledger: Ledger::new(),
             budget: config.budget,
             old_mender: OldMender::default(),
@@ -172,6 +180,7 @@ impl World {
     /// Which promise it had then makes no difference, because only steps of a new generation will reach it.
     pub fn roll_back(&mut self, disk: DiskId, state: StateId) {
         let promised = self.ledger.rank(state).view;
+        self.has_retired = false;
         self.disks[disk] = Disk { state, promised, quarantined: None, forgot: true, ..self.disks[disk] };
     }
 
@@ -196,6 +205,7 @@ impl World {
             let proof = self.caught_up[replica].take();
             self.caught_up[replica] = proof.filter(|proof| self.would_activate(proof));
         }
+        self.level = self.level.filter(|proof| proof.holds_in(&self.newest().membership));
         let mut writers = std::mem::take(&mut self.writers.0);
         while let Some(writer) = writers.pop() {
             let is_spent = self.ledger.writes() >= config.writes && writer.is_proposing();

@@ -83,7 +83,8 @@ impl Group {
         self.fenced
     }
 
-    /// The replicas that stand for a position: two while it is being moved, and otherwise one.
+    /// The replicas that stand for a position: two while it is being moved, and otherwise one. If it retires, the second
+    /// never answers.
     #[inline]
     pub fn at(self, position: Replica) -> ReplicaSet {
         let replicas = ReplicaSet::from(position);
@@ -107,10 +108,16 @@ impl Group {
         (positions & self.active).len() >= 2 || (positions.len() == 3 && !self.awaits_reunion)
     }
 
-    /// Whether there are three replicas, and all are active.
+    /// Whether there are three replicas, all are active, and none moves.
     #[inline]
     pub fn is_whole(self) -> bool {
-        self.active == ReplicaSet::ALL.without(Replica::Incoming) && self.members == self.active
+        self.active == ReplicaSet::ALL.without(Replica::Incoming) && !self.is_moving()
+    }
+
+    /// Whether a position is being moved, or retires.
+    #[inline]
+    pub fn is_moving(self) -> bool {
+        self.moving.is_some()
     }
 
     /// Whether `set` leaves out a member, or a position has lost its replica.

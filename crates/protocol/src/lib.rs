@@ -12,7 +12,7 @@
 //! 3. [`group`]: which sets of replicas are a quorum, and who is the primary.
 //! 4. [`agreement`]: reads, writes and view changes.
 //! 5. [`doubt`]: what became of a write whose answer was lost.
-//! 6. [`recovery`]: catching up, activation and repair.
+//! 6. [`recovery`]: catching up, activation and repair. [`retirement`]: dropping a replica that serves.
 //! 7. [`growth`]: how a bucket is split in two.
 //! 8. [`transaction`]: how keys of several buckets change together.
 //! 9. [`floor`]: why versions do not repeat after a restore.
@@ -62,6 +62,7 @@ pub mod post;
 pub mod rank;
 pub mod recovery;
 mod replica;
+pub mod retirement;
 pub mod service;
 pub mod term;
 pub mod transaction;
@@ -83,6 +84,7 @@ pub use note::{Choice, Copies, Height, Name, Note, Objection, StateId};
 pub use rank::{Generation, Mark, Rank, View};
 pub use recovery::{CatchUp, CaughtUp, Covered, Fenced, Need, Outvoted, OwnDisk, Passed, Repair};
 pub use replica::{PerReplica, Replica, ReplicaSet};
+pub use retirement::Retiring;
 pub use term::{Ballot, Term};
 pub use voters::{BOXES_MAX, BoxId, BoxSet, Census, Voters};
 pub use witness::{List, Notch, Verdict, Witnesses};

@@ -45,6 +45,8 @@ impl Status {
 /// which answers only if both do and is never the primary. Where that would cost a quorum, a [`Ruling`] frees the old one.
 ///
 /// Switching at once would not be safe: {old, A} and {new, B} have no replica in common.
+///
+/// A move without an incoming replica is a [retirement](crate::retirement).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Move {
     /// The position that it takes over.
@@ -77,7 +79,7 @@ impl Ruling {
 pub struct Membership {
     generation: Generation,
     status: PerReplica<Status>,
-    /// No step of a generation below this can reach the replica.
+    /// No step of a generation below this can reach the replica. In a retirement, that of the incoming one names the pass.
     fenced: PerReplica<Generation>,
     moving: Option<Move>,
     /// See [`Membership::await_comparison`].
@@ -124,9 +126,14 @@ impl Membership {
         self.moving
     }
 
-    /// The generation in which the incoming replica began its present pass.
+    /// The replica that is in [retirement](crate::retirement).
+    pub fn retiring(&self) -> Option<Replica> {
+        self.moving.filter(|_| self.status[Replica::Incoming] == Status::Lost).map(|it| it.position)
+    }
+
+    /// The generation in which the move began its present pass.
     pub fn pass(&self) -> Option<Generation> {
-        self.status[Replica::Incoming].since()
+        self.status[Replica::Incoming].since().or(self.retiring().map(|_| self.fenced[Replica::Incoming]))
     }
 
     /// The replicas that exist.
@@ -200,6 +207,7 @@ impl Membership {
     /// Lets a replica back in after its box has restarted. That box may have forgotten a veto.
     pub fn restart(&mut self, replica: Replica) {
         assert!(self.members().contains(replica), "a lost replica comes back only through a move");
+        self.abandon_retirement();
         self.let_in(replica);
         self.begin_pass();
     }
@@ -208,6 +216,7 @@ impl Membership {
     /// believed, so it needs no mark.
     pub fn trust(&mut self, replica: Replica) {
         if replica != Replica::Incoming {
+            self.abandon_retirement();
             self.status[replica] = Status::Trusted { since: self.generation };
             self.is_reunited = false;
         }
@@ -232,9 +241,28 @@ impl Membership {
     }
 
     fn begin_pass(&mut self) {
-        if self.moving.is_some() {
+        if self.retiring().is_some() {
+            self.fenced[Replica::Incoming] = self.generation;
+        } else if self.moving.is_some() {
             self.status[Replica::Incoming] = Status::CatchingUp { since: self.generation };
         }
+    }
+
+    /// Whether there are three active replicas, and nothing moves.
+    pub fn can_retire(&self) -> bool {
+        self.active().len() == 3 && self.moving.is_none()
+    }
+
+    /// Makes the two other positions the only quorum. To give up the incoming replica abandons this, like any move.
+    pub fn begin_retirement(&mut self, position: Replica) {
+        assert!(self.can_retire() && position != Replica::Incoming);
+        self.moving = Some(Move { position });
+        self.repeat_pass();
+    }
+
+    /// A retirement lasts only while all three replicas are active.
+    fn abandon_retirement(&mut self) {
+        self.moving = self.moving.filter(|_| self.retiring().is_none());
     }
 
     /// Starts to build a replica that will take over `position`.
@@ -272,6 +300,7 @@ impl Membership {
 
     /// Gives a replica up, whatever that costs. That takes an operator's word.
     pub fn forget(&mut self, replica: Replica) {
+        self.abandon_retirement();
         self.status[replica] = Status::Lost;
         self.uncompared = self.uncompared.without(replica);
         if replica == Replica::Incoming {
@@ -301,7 +330,8 @@ impl Membership {
         replica == Replica::Incoming || (self.active() & reachable).without(replica).len() >= 2
     }
 
-    /// Gives a replica up. Giving up the incoming one abandons the move.
+    /// Gives up a replica that no step can use any more. One that serves must [retire](crate::retirement) instead.
+    /// Giving up the incoming one abandons the move.
     pub fn give_up(&mut self, replica: Replica) {
         assert!(self.can_spare(replica, ReplicaSet::ALL), "two replicas are never given up");
         self.forget(replica);

@@ -4,6 +4,7 @@
 
 mod activations;
 mod boards;
+mod drops;
 mod generations;
 mod hearing;
 mod labels;

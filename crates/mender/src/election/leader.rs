@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fabric::{Host, Time};
 use layout::{BoxId, Bucket, Map, MapVersion, Partition, PartitionId};
-use protocol::{CaughtUp, Generation, ReplicaSet};
+use protocol::{CaughtUp, Generation, Replica, ReplicaSet};
 use replica::{Node, Retry, Signal};
 
 use crate::catalog::Catalog;
@@ -57,6 +57,8 @@ pub struct Leader<'a> {
     pub caught_up: RefCell<BTreeMap<Target, CaughtUp>>,
     /// The incoming replicas that are about to [take over](crate::membership::handover).
     pub handovers: RefCell<BTreeMap<PartitionId, Handover>>,
+    /// The guests that are to [retire](crate::membership::retire), because their room is needed.
+    pub unwanted_guests: RefCell<BTreeMap<PartitionId, Replica>>,
     /// In which generation all children of each partition have been found born.
     pub borne: RefCell<BTreeMap<PartitionId, Generation>>,
     /// Raised when some duty may have new work.
@@ -90,6 +92,7 @@ impl<'a> Leader<'a> {
             waiting,
             caught_up,
             handovers: RefCell::default(),
+            unwanted_guests: RefCell::default(),
             borne: RefCell::default(),
             changed,
             stirred_at,

@@ -106,20 +106,8 @@ async fn make_ready(leader: &Leader<'_>, vetoed: &Vetoed, id: PartitionId, pass:
         Ok(false) => {
             let passes = vetoed.borrow().get(&id).filter(|it| it.0 == site).map_or(0, |it| it.1) + 1;
             vetoed.borrow_mut().insert(id, (site, passes));
-            if passes >= VETOED_PASSES_MAX {
-                let forestall = async |step: &Step| match step.partition().membership.pass() == Some(pass) {
-                    true => veto::forestall(step).await,
-                    false => Ok(()),
-                };
-                // If this fails, the next pass may be vetoed too.
-                let _ = leader.retry(Bucket { partition: id, index: 0 }).run(forestall).await;
-            }
-            let repeat = |map: &mut Map| {
-                let membership = &mut map.partition_mut(id).membership;
-                (membership.pass() == Some(pass)).then(|| membership.repeat_pass()).is_some()
-            };
             // If this fails, the veto is met again.
-            let _ = leader.publish(repeat).await;
+            let _ = repeat_pass(leader, id, pass, passes).await;
         }
         Err(Error::Corrupt) => _ = leader.waiting.borrow_mut().insert((id, Replica::Incoming)),
         Err(Error::Full) => _ = leader.overflowed.borrow_mut().insert(site.box_id, leader.host().now()),
@@ -127,6 +115,28 @@ async fn make_ready(leader: &Leader<'_>, vetoed: &Vetoed, id: PartitionId, pass:
     }
     leader.handovers.borrow_mut().remove(&id);
     leader.host().sleep(leader.config.round_every).await;
+}
+
+/// Begins the pass after one that has been vetoed, as so many `passes` of that move now have.
+pub async fn repeat_pass(
+    leader: &Leader<'_>,
+    id: PartitionId,
+    pass: Generation,
+    passes: u32,
+) -> Result<(), Setback> {
+    if passes >= VETOED_PASSES_MAX {
+        let forestall = async |step: &Step| match step.partition().membership.pass() == Some(pass) {
+            true => veto::forestall(step).await,
+            false => Ok(()),
+        };
+        // If this fails, the next pass may be vetoed too.
+        let _ = leader.retry(Bucket { partition: id, index: 0 }).run(forestall).await;
+    }
+    let repeat = |map: &mut Map| {
+        let membership = &mut map.partition_mut(id).membership;
+        (membership.pass() == Some(pass)).then(|| membership.repeat_pass()).is_some()
+    };
+    leader.publish(repeat).await
 }
 
 /// Reads the incoming replica's values in each bucket whose state on `old` is not on both other replicas too.

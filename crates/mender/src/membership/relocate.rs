@@ -121,37 +121,37 @@ async fn weigh(leader: &Leader<'_>, map: &Map) -> Weights {
     Weights::of(map, |box_id| found.get(&box_id).copied())
 }
 
-/// Gives up the [guests](berths) whose room is needed for writes.
+/// Finds the [guests](berths) whose room is needed for writes. Those that are still being copied go at once, and the
+/// others [retire](super::retire).
 async fn shed_guests(leader: &Leader<'_>) -> Result<(), Setback> {
-    let map = leader.council.map();
     let has_guest = |it: &Partition| Replica::POSITIONS.into_iter().any(|at| it.distant_berth(at).is_some());
-    if !map.partitions.iter().any(has_guest) {
+    if !leader.council.map().partitions.iter().any(has_guest) {
+        leader.unwanted_guests.take();
         return Ok(());
     }
-    let weights = weigh(leader, &map).await;
+    let weights = weigh(leader, &leader.council.map()).await;
     let to_shed = |map: &Map| {
-        let unchecked = leader.node.era().unchecked_boxes();
-        let mut guests = berths::to_shed(map, &|box_id| presence(leader, map, box_id), &weights);
-        // Two replicas serve only with their witnesses.
-        guests.retain(|&(id, guest)| {
-            map.partition(id).serves(leader.present(map.partition(id)).without(guest), unchecked)
-                || guest == Replica::Incoming
-        });
-        guests
+        let guests = berths::to_shed(map, &|box_id| presence(leader, map, box_id), &weights);
+        guests.into_iter().partition::<BTreeMap<_, _>, _>(|it| it.1 == Replica::Incoming)
     };
-    if to_shed(&map).is_empty() {
+    let (map, unchecked) = (leader.council.map(), leader.node.era().unchecked_boxes());
+    let (incoming, mut serving) = to_shed(&map);
+    // Two replicas serve only with their witnesses.
+    serving.retain(|&id, &mut guest| {
+        map.partition(id).serves(leader.present(map.partition(id)).without(guest), unchecked)
+    });
+    if leader.unwanted_guests.replace(serving.clone()) != serving {
+        leader.changed.raise();
+    }
+    if incoming.is_empty() {
         return Ok(());
     }
-    let shed = |map: &mut Map| {
-        let guests = to_shed(map);
-        guests.iter().for_each(|&(id, guest)| map.partition_mut(id).membership.give_up(guest));
-        tracing::warn!(
-            replicas = guests.len(),
-            "boxes need the room of replicas that were rebuilt for a missing one; replace it"
-        );
-        !guests.is_empty()
+    let abandon = |map: &mut Map| {
+        let (incoming, _) = to_shed(map);
+        incoming.keys().for_each(|&id| map.partition_mut(id).membership.give_up(Replica::Incoming));
+        !incoming.is_empty()
     };
-    leader.publish(shed).await
+    leader.publish(abandon).await
 }
 
 /// In a pool that needs no move, the replicas that could have gone back stay where they are.

@@ -109,6 +109,17 @@ async fn vet_partition(
     if replica.is_none() && others.len() < 2 {
         return Err(Error::Unavailable);
     }
+    require_whole(leader, partition, others).await?;
+    session.vetted.borrow_mut().insert(partition, membership.generation());
+    Ok(())
+}
+
+/// Ends well once each bucket of the partition has been [whole](is_whole) on `others`.
+pub async fn require_whole(
+    leader: &Leader<'_>,
+    partition: PartitionId,
+    others: ReplicaSet,
+) -> Result<(), Error> {
     let vet_bucket = async |bucket| {
         let attempt = async |step: &Step| {
             let is_whole = is_whole(step, others).await;
@@ -124,7 +135,6 @@ async fn vet_partition(
         let verdicts = stream::iter(rows?).map(|row| vet_bucket(row.bucket));
         verdicts.buffer_unordered(BUCKETS_IN_FLIGHT_MAX).try_collect::<()>().await?;
         if next.index == 0 {
-            session.vetted.borrow_mut().insert(partition, membership.generation());
             return Ok(());
         }
         cursor = next;

@@ -51,6 +51,11 @@ impl Auditor {
         }
     }
 
+    /// The highest seq of a bucket that has been answered with the help of a box.
+    pub(super) fn answered_with(&self, bucket: Bucket, address: &str) -> Option<u64> {
+        self.answers.0.borrow().get(&(bucket, address.into())).copied()
+    }
+
     /// The lowest rank that a power loss could leave in a slot. `None` if it might leave nothing that can be read.
     fn durable_rank(&self, model: &ModelBox, bucket: Bucket, slot: u64) -> Option<Rank> {
         let anatomy = self.anatomy(model);
@@ -262,6 +267,7 @@ impl ActivationAudit {
         if let Some(old) = anatomy.label().filter(|old| old.map.version.0 + 1 == new.version.0) {
             self.judged.borrow_mut().insert(new.ballot());
             self.auditor.report(access, self.judge(&old.map, &new));
+            self.auditor.report(access, self.auditor.judge_drops(&old.map, &new));
         }
         if let Some(last) = self.map.borrow().as_ref().filter(|last| last.version < new.version) {
             self.auditor.report(access, self.trusts_only_on_a_word(last, &new));

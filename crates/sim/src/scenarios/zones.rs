@@ -5,7 +5,7 @@ use mender::admin::Status;
 use super::*;
 
 /// The default timings, on boxes that are dealt out to three racks.
-fn in_three_racks(boxes: usize, spares: usize) -> impl Fn(&mut Recipe) {
+pub(super) fn in_three_racks(boxes: usize, spares: usize) -> impl Fn(&mut Recipe) {
     move |recipe| {
         room::adjust(recipe);
         make_roomy(recipe, boxes, 4 * boxes as u32);
@@ -24,13 +24,13 @@ fn fullest_percent(pool: &Pool) -> u64 {
         .unwrap_or(0)
 }
 
-async fn store(caller: &Caller, index: usize) -> Result<(), String> {
+pub(super) async fn store(caller: &Caller, index: usize) -> Result<(), String> {
     let put = caller.server.put(format!("key{index}"), vec![index as u8; 900]);
     put.await.map_err(|error| format!("put number {index} ends as {error:?}"))
 }
 
 /// Returns how many keys that took, once the boxes have been swept.
-async fn fill_to(pool: &Pool, caller: &Caller, percent: u64) -> Result<usize, String> {
+pub(super) async fn fill_to(pool: &Pool, caller: &Caller, percent: u64) -> Result<usize, String> {
     pool.auditor.is_hasty.set(true);
     let mut keys = 0;
     while keys % 16 != 0 || fullest_percent(pool) < percent {
@@ -41,7 +41,7 @@ async fn fill_to(pool: &Pool, caller: &Caller, percent: u64) -> Result<usize, St
     Ok(keys)
 }
 
-async fn read_back(caller: &Caller, keys: usize) -> Result<(), String> {
+pub(super) async fn read_back(caller: &Caller, keys: usize) -> Result<(), String> {
     for index in 0..keys {
         let value = caller.server.get(format!("key{index}")).await.map_err(|error| error.to_string())?;
         require(value.is_some_and(|it| it.value[..] == [index as u8; 900]), "a key has lost its value")?;
@@ -53,7 +53,11 @@ async fn status(pool: &Pool) -> Result<Status, String> {
     mender::admin::status(pool.operator(), &pool.addresses()).await.map_err(|error| error.to_string())
 }
 
-async fn await_status(pool: &Pool, complaint: &str, wanted: impl Fn(&Status) -> bool) -> Result<(), String> {
+pub(super) async fn await_status(
+    pool: &Pool,
+    complaint: &str,
+    wanted: impl Fn(&Status) -> bool,
+) -> Result<(), String> {
     pool.eventually(ms(30_000), async || require(wanted(&status(pool).await?), complaint)).await
 }
 
@@ -63,7 +67,7 @@ fn triples(pool: &Pool) -> Vec<Vec<usize>> {
     partitions.iter().map(|it| it.replicas().map(|(_, site)| site.box_id.index()).collect()).collect()
 }
 
-fn lose(pool: &Pool, indexes: &[usize]) {
+pub(super) fn lose(pool: &Pool, indexes: &[usize]) {
     indexes.iter().for_each(|&index| pool.network.boxes[index].lose_power(&pool.world));
 }
 
