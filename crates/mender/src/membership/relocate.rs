@@ -277,6 +277,7 @@ async fn place(
                 if is_admitted
                     && has_level(next, to, id)
                     && next.partition(id).replicas().eq(map.partition(id).replicas())
+                    && next.partition(id).membership.retiring().is_none()
                     // A guest's place may be wrong for a replica whose box has come back, or is being drained.
                     && berth_of(next, id, position) == awaited[&id]
                 {

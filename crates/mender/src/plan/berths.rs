@@ -58,7 +58,8 @@ pub fn to_shed(
     weights: &Weights,
 ) -> Vec<(PartitionId, Replica)> {
     let mut shed: Vec<(PartitionId, Replica)> = Vec::new();
-    for host in map.members_that(|box_id, _| presence(box_id).is_here()).iter() {
+    // The own replicas of a box that is being replaced belong on its heir, but they take no room that they did not have.
+    for host in map.members_that(|box_id, it| presence(box_id).is_here() && !it.draining).iter() {
         let moving = |id| map.partition(id).membership.moving().map(|it| it.position);
         let mut staying = Vec::from_iter(map.replicas_on(host).filter(|it| moving(it.0) != Some(it.1)));
         let mut replicas = staying.len() as u32;

@@ -156,6 +156,15 @@ fn boxes_that_are_replaced_one_by_one_are_each_emptied_and_leave_the_same_triple
 }
 
 #[test]
+fn a_full_box_keeps_its_own_replicas_when_its_heir_dies() {
+    let mut model = Model::new(6, 88);
+    let heir = model.replace(BoxId(0), "rack0");
+    model.gone = BoxSet::EMPTY.with(heir);
+    model.settle();
+    assert_eq!(model.short_partitions(), 0);
+}
+
+#[test]
 fn a_smaller_heir_inherits_only_its_share() {
     let mut model = Model::new(9, 40);
     model.map.boxes.push(model.map.boxes[0].clone().map(|it| Member { region_bytes: 16 << 20, ..it }));
