@@ -23,6 +23,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Copying and checking in bulk](copying-in-bulk.md)
 - [A rejoin that reads only what has changed](rejoin-by-changes.md)
 - [A rebuild cost writes, and a lost zone was not rebuilt](guests.md)
+- [A replica that serves retires by a move to nowhere](retirements.md)
 - [Two zones that are cut from each other](cut-zones.md)
 - [What a salvage keeps](salvage.md)
 - [After `recover-map`, keys wait for all three boxes](after-recover-map.md)

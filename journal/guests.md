@@ -34,7 +34,7 @@ A replica now leaves its berth only if the boxes are uneven without their guests
 
 - A key with two copies in one rack is closed while that rack is out. Without the rebuild it would be too, unless the first rack had come back meanwhile. An existing test demanded just that case, and three replicas cannot give both: two in one rack are a quorum without the third.
   So racks are shared only after a wait of its own, a minute by default. That test passes as it was, and the same faults after a longer absence are a known issue. The berths of such keys keep their votes, so a mender can be elected for the other keys.
-- Giving a guest up is the one step of mending that costs a vote. A write that one of the other two has missed is then on one box until the scrub comes by.
+- Giving a guest up is the one step of mending that costs a vote. At first it could also cost a write its second copy, which [a retirement](retirements.md) now prevents.
 - It needs a mender. Without one, a pool that has guests is full sooner.
 
 **Tests.** `scenarios/zones.rs`. The audit used to refuse any map with two replicas in a rack. It still does until that wait can have passed, and always refuses three. Otherwise a replica may come to the rack of another only if one of them is a guest, or it shared a rack before.
