@@ -35,6 +35,6 @@ Nobody read it while three replicas answered, neither calls, nor the scrub, nor 
 
 **Cost.** The deep scrub and `check` read both copies of each note, 48 bytes beside a slot of 32. A doubling reads its new slots once more.
 
-**What is left.** If both holders of a write forget it and keep their notes, the scrub erases those, and logs that. Calls that hear three replicas have answered without that write by then.
+**What is left.** If both holders of a write forget it and keep their notes, calls that hear three replicas answer without that write until the scrub comes. The scrub [no longer erases those notes](the-scrub-erases-a-true-note.md).
 
 **Tests.** `scenarios/latent.rs`. The search has an encore that plays the fault run's sequence, and damages notes in its storms too. With the reading of notes taken out, and the notes of format 6, it found this bug in 2 of 3,000 seeds.

@@ -198,6 +198,17 @@ impl Heard {
         notes.on(|note| top.is_some_and(|top| shows_loss(note, top)))
     }
 
+    /// Those of the [`false_notes`](Heard::false_notes) that are true after all, because two replicas say that the same state
+    /// was answered from. Noise makes no two equal notes, so both have forgotten that state, and only an operator may do without it.
+    pub fn forgetful_holders(&self, notes: &Notes) -> ReplicaSet {
+        let (denied, top) = (self.false_notes(notes), self.top().unwrap_or_default());
+        let lost = notes.each().filter(|&note| note.height.is_secured && shows_loss(note, top));
+        let mut holders = lost.map(|Note { height, .. }| {
+            denied & notes.on(|note| note.height.is_secured && note.height.rank == height.rank)
+        });
+        holders.find(|holders| holders.len() >= 2).unwrap_or_default()
+    }
+
     /// Whether a position was heard with less than `replica`.
     pub fn is_ahead_of_another(&self, replica: Replica) -> bool {
         let behind = |held: &Vote| self.holding(|vote| vote.rank < held.rank).without(Replica::Incoming);

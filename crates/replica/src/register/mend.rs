@@ -71,9 +71,17 @@ pub async fn tend(step: &Step) -> Result<(), Fault> {
 ///
 /// A note may also be the last trace of a state that its primary has forgotten, and that is still on its way to a follower.
 /// So all three replicas first take a write, after which no earlier state can be committed.
+/// The [holders](Heard::forgetful_holders) of a true one are quarantined instead, which closes the bucket.
 pub async fn mend_notes(step: &Step) -> Result<bool, Fault> {
     if false_notes(step).await?.is_empty() {
         return Ok(false);
+    }
+    let forgetful = step.heard().forgetful_holders(&commit_note::seen(step));
+    if !forgetful.is_empty() {
+        for replica in forgetful.iter() {
+            recover::quarantine(step, replica).await?;
+        }
+        return Err(Fault::Damaged);
     }
     write::shun_primary_if_behind(step).await;
     let plan = write::Plan::new(step, step.heard().write(step.usable(), View::default())?);

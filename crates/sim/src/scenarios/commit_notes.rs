@@ -381,6 +381,54 @@ fn play_noisy_note(is_rebuilt: bool) {
     });
 }
 
+/// Nothing tells it from a true one while the box that could deny it is out. So the key waits for that box, and no longer.
+#[test]
+fn noise_that_passes_for_a_note_gives_no_wrong_answer_and_costs_no_bucket_once_the_third_box_is_back() {
+    Stage::play(async |stage| {
+        let (pool, [noisy, away, _]) = (&stage.pool, &stage.boxes);
+        pool.anatomy(noisy)
+            .forge_note(stage.bucket, slot_on(pool, noisy, stage.bucket), 1000)
+            .ok_or("no slot")?;
+        away.process().pause_until(pool.world.now() + ms(2000));
+        let outcome = get(pool, &stage.other, 0).await;
+        require(
+            matches!(outcome, Outcome::NotDone(_)),
+            &format!("a get past the note ended as {outcome:?}"),
+        )?;
+        pool.world.sleep(ms(3000)).await;
+        start_dogged_mender(pool, |config| config.scrub_rest = ms(200));
+        pool.eventually(ms(10_000), async || crate::endings::counts_no_damage(pool).await).await?;
+        away.lose_power(&pool.world);
+        pool.eventually(ms(3000), async || done(put(pool, &stage.other, 0).await)).await
+    });
+}
+
+/// All three slots then agree, and only the two notes show the write.
+#[test]
+fn the_scrub_keeps_the_notes_of_a_write_that_both_holders_have_forgotten() {
+    for [lagging, one, other] in [[2, 1, 0], [1, 2, 0], [0, 1, 2]] {
+        Stage::play(async move |stage| {
+            let pool = &stage.pool;
+            let cut = Some(stage.boxes[lagging].process());
+            pool.network.cut(Some(stage.writer.process.clone()), cut, pool.world.now() + ms(600_000));
+            for _ in 0..3 {
+                done(put(pool, &stage.writer, 0).await)?;
+            }
+            let rank =
+                |index: usize| header_on(pool, &stage.boxes[index], stage.bucket).map(|it| it.state.rank);
+            scene(rank(lagging) < rank(one), "no replica lags")?;
+            [one, other].into_iter().for_each(|index| stage.forget(index));
+            start_dogged_mender(pool, |config| config.scrub_rest = ms(200));
+            let is_named = async || {
+                let report = crate::endings::check(pool).await?;
+                require(report.lost == Some(1), &format!("the bucket is not called lost: {report:?}"))
+            };
+            pool.eventually(ms(10_000), is_named).await?;
+            stage.refuses_until_salvaged().await
+        });
+    }
+}
+
 #[test]
 fn noise_in_a_note_closes_no_key_while_a_box_is_out() {
     play_noisy_note(false);
