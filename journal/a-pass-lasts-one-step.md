@@ -53,5 +53,5 @@ That is two more round trips than the check, for a third of the writes beside a 
 Two changes to the checks of a pair cost calls, as scripts and a seed showed.
 
 - The second follower's check began early, and its failure ended the commit. A full first follower then never got its last reserve, nor an incoming replica its copy. That check now decides nothing.
-- Each check waited for the witnesses beyond the half that is enough. Beside a box whose disk hung, three such waits took a put past a timeout of 40 ms (seed 2215). After one wait in vain, a witness without a lease counts as late for a while.
+- Each check waited for the witnesses beyond the half that is enough. Beside a box whose disk hung, three such waits took a put past a timeout of 40 ms (seed 2215). After one wait in vain, a witness without a lease counted as late for a while. A call now [waits for a late witness](bugs/a-late-witness-counts-as-out.md) once in all, for at most a quarter of its timeout.
 - The figures beside a dead box in [commit-notes.md](commit-notes.md) are from before both changes.

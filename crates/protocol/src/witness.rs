@@ -22,7 +22,8 @@
 //!    settled. Until then that list may be dropped with its notes, and an image that was pages ahead would pass by the next.
 //! 8. **A list changes** through a joint map: see [`Witnesses::join`].
 //! 9. **Seats.** A note needs half of a [`List`]'s seats, and a check more than half, so the two always meet. Only a disk that
-//!    [has been cleared](is_cleared) under its present boot passes by half.
+//!    [has been cleared](is_cleared) under its present boot passes by half, and a call rests on that only once the other
+//!    witnesses are [out](Check::awaited).
 //!
 //! Every access to a notch or a note is flushed, and a note is never lowered.
 
@@ -232,7 +233,13 @@ impl Check {
         self.witnesses.can_expose(self.answered)
     }
 
-    /// Whether enough notes have been heard for a pass.
+    /// Those of the witnesses that have yet to reply which a call must hear, or find out, before it rests on a pass. Half of the
+    /// seats may lack a note that the others have, and a witness that is only late is no excuse for missing it.
+    pub fn awaited(&self, silent: BoxSet) -> BoxSet {
+        if self.is_complete() { BoxSet::EMPTY } else { silent & self.witnesses.all() }
+    }
+
+    /// Whether enough notes have been heard for a pass. See also [`Check::awaited`].
     pub fn is_enough(&self) -> bool {
         self.is_complete()
             || (self.is_cleared && !self.witnesses.is_new() && self.witnesses.can_note(self.answered))

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use layout::Bucket;
-use protocol::{Evidence, Heard, Lack, Notes, Rank, Replica, ReplicaSet};
+use protocol::{BoxSet, Evidence, Heard, Lack, Notes, Rank, Replica, ReplicaSet};
 
 use crate::agreement::commit_note::{self, Asked};
 use crate::node::Era;
@@ -38,7 +38,10 @@ pub(crate) struct Checks(Vec<(Replica, Round)>);
 impl Checks {
     pub async fn hear(self, step: &Step) -> Result<(), Fault> {
         for (replica, round) in self.0 {
-            step.await_round(replica, round).await?;
+            step.await_round(replica, round.clone()).await?;
+            if !round.awaited().is_empty() {
+                Box::pin(step.await_witnesses(replica, round.awaited())).await?;
+            }
             step.passed.update(|passed| passed.with(replica));
         }
         Ok(())
@@ -78,6 +81,18 @@ impl Step {
     pub(crate) async fn check_afresh(&self, replicas: ReplicaSet) -> Result<(), Fault> {
         self.passed.update(|passed| passed.minus(replicas));
         self.begin_checks(replicas)?.hear(self).await
+    }
+
+    /// Checks a replica's box once more, and waits for its `late` witnesses until they are out.
+    async fn await_witnesses(&self, replica: Replica, late: BoxSet) -> Result<(), Fault> {
+        self.begin_waiting();
+        let silences = late.iter().filter_map(|witness| self.node.silence_of(witness));
+        let wait = silences.map(|silence| self.time_to_wait_after(Some(silence))).max().unwrap_or_default();
+        if wait.is_zero() {
+            return Ok(());
+        }
+        let check = self.node.check_again(&self.route(replica)?.lease, wait);
+        self.context().host.timeout(self.time_left(), check).await.flatten().map(drop).ok_or(Fault::Silent)
     }
 
     /// Ends well if a round on a replica's lease does.

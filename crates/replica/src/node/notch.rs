@@ -108,8 +108,8 @@ impl Passed {
     }
 
     /// Whether the box still passes. `link` may be the second connection of the same lease. Once half of the seats are
-    /// enough, it waits `for_the_rest`, which may have a note that these have missed. It returns whether that wait
-    /// was in vain.
+    /// enough, it waits `for_the_rest`, which may have a note that these have missed. It returns the witnesses that
+    /// are then still [awaited](Check::awaited).
     ///
     /// The notch travels with the notes, so it may be behind one only because others have raised both since.
     pub async fn check_again(
@@ -119,11 +119,11 @@ impl Passed {
         (box_id, link): (BoxId, &Link),
         witnesses: &[Witness<'_>],
         for_the_rest: Duration,
-    ) -> Result<bool, Failure> {
+    ) -> Result<BoxSet, Failure> {
         let ((series, mut check), seen) = (begin_check(map, box_id, link), self.seen());
         let read_notch = || link.read(Series::NOTCH_ADDRESS, 8, Flush::No);
         let (early, mut notes) = (read_notch(), ask_notes(series, witnesses, Flush::No));
-        let mut until = None;
+        let (mut until, mut silent) = (None, BoxSet::from_iter(witnesses.iter().map(|it| it.0)));
         while !check.is_complete() {
             if check.is_enough() {
                 until.get_or_insert(host.now() + for_the_rest);
@@ -133,14 +133,14 @@ impl Passed {
                 None => notes.next().await,
             };
             let Some((witness, word)) = next else { break };
+            silent = silent.without(witness);
             check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
         }
         check.is_enough().then_some(()).ok_or(Failure::Witnesses)?;
-        let was_in_vain = !for_the_rest.is_zero() && until.is_some_and(|until| host.now() >= until);
         let passes =
             |word: Result<u64, Broken>| check.confirms(word.ok().and_then(|it| series.notch(it)), seen);
         let has_passed = passes(early.word().await) || passes(read_notch().word().await);
-        has_passed.then_some(was_in_vain).ok_or(Failure::Box)
+        has_passed.then_some(check.awaited(silent)).ok_or(Failure::Box)
     }
 
     /// Makes every image from before this call fail its check. `in_reach` are some of `witnesses`.

@@ -44,8 +44,6 @@ pub(crate) struct Standing {
     pub last_round: RefCell<Option<(Round, Stub)>>,
     /// The next check, which steps may still join.
     pub next_check: RefCell<Option<Round>>,
-    /// A check has waited in vain for a witness. Until then, those that have no lease to show it count as late.
-    pub witness_late_until: Cell<fabric::Time>,
     /// Held by the check that is under way.
     pub checking: futures::lock::Mutex<()>,
     /// The rounds that have not ended.
@@ -59,6 +57,7 @@ pub(crate) struct Round(Rc<RoundState>);
 #[derive(Default)]
 struct RoundState {
     outcome: Cell<Option<bool>>,
+    awaited: Cell<BoxSet>,
     waiters: RefCell<Vec<Waker>>,
 }
 
@@ -66,6 +65,16 @@ impl Round {
     /// Whether it has secured its box, or found it to pass, once it has ended.
     pub fn outcome(&self) -> Option<bool> {
         self.0.outcome.get()
+    }
+
+    /// The late witnesses that a check has done without. Each call decides by its own timeout when they are
+    /// [out](protocol::witness::Check::awaited).
+    pub fn awaited(&self) -> BoxSet {
+        self.0.awaited.get()
+    }
+
+    pub fn note_awaited(&self, witnesses: BoxSet) {
+        self.0.awaited.set(witnesses);
     }
 
     /// Wakes `waker` when it ends, or its lease is nudged.

@@ -127,8 +127,9 @@ impl Node {
             |standing| &standing.next_check,
             async |node, lease, begin| {
                 let _turn = lease.standing.checking.lock().await;
-                begin();
-                node.check_again(lease).await
+                let round = begin()?;
+                let rest = node.wait_for_prompt_witnesses(lease);
+                node.check_again(lease, rest).await.map(|awaited| round.note_awaited(awaited))
             },
         )
     }
@@ -138,13 +139,13 @@ impl Node {
         self: &Rc<Node>,
         lease: &Rc<Lease>,
         next: fn(&Standing) -> &RefCell<Option<Round>>,
-        work: impl AsyncFnOnce(&Node, &Lease, &dyn Fn()) -> Option<()> + 'static,
+        work: impl AsyncFnOnce(&Node, &Lease, &dyn Fn() -> Option<Round>) -> Option<()> + 'static,
     ) -> Round {
         let spawn = || {
             let (node, lease, round) = (self.clone(), lease.clone(), lease.standing.begin_round());
             let outcome = round.clone();
             self.context.host.spawn(Box::pin(async move {
-                let begin = || drop(next(&lease.standing).take());
+                let begin = || next(&lease.standing).take();
                 let has_ended_well = work(&node, &lease, &begin).await.is_some();
                 lease.standing.end_round(&outcome, has_ended_well);
             }));
@@ -153,7 +154,28 @@ impl Node {
         next(&lease.standing).borrow_mut().get_or_insert_with(spawn).clone()
     }
 
-    async fn check_again(&self, lease: &Lease) -> Option<()> {
+    /// How long a round waits for more notes than it needs. Not at all beside a late witness, for the next round waits too.
+    fn wait_for_prompt_witnesses(&self, lease: &Lease) -> Duration {
+        let (era, limit) = (self.era(), self.context.suspect_after());
+        let is_late = |witness| match era.lease(witness) {
+            Some(lease) => !lease.is_prompt() || lease.delay() > Delay::None,
+            None => self.silence_of(witness) > Some(limit),
+        };
+        let witnesses = era.map.member(lease.box_id).map_or(BoxSet::EMPTY, |it| it.witnesses.all());
+        if (witnesses & self.witnesses.in_reach()).iter().any(is_late) { Duration::ZERO } else { limit }
+    }
+
+    /// How long a witness has kept a frame. `None` if it has no connection.
+    pub(crate) fn silence_of(&self, witness: BoxId) -> Option<Duration> {
+        let (era, links) = (self.era(), self.witnesses.links.borrow());
+        let link =
+            era.lease(witness).map(|lease| lease.reader()).or(links.get(&witness).map(|link| &**link))?;
+        let silence = link.waiting_since().map(|since| self.context.host.now().saturating_sub(since));
+        link.broken().is_none().then_some(silence.unwrap_or_default())
+    }
+
+    /// Returns the witnesses that are still awaited, though it has waited for them for the `rest`.
+    pub(crate) async fn check_again(&self, lease: &Lease, rest: Duration) -> Option<BoxSet> {
         let era = self.era();
         let witnesses =
             era.map.member(lease.box_id).filter(|_| !era.unchecked.contains(lease.box_id))?.witnesses;
@@ -164,21 +186,13 @@ impl Node {
         let reader = |(witness, link)| (witness, era.lease(witness).map_or(link, |lease| lease.reader()));
         let (target, links) =
             ((lease.box_id, lease.reader()), Vec::from_iter(borrow(&links).into_iter().map(reader)));
-        let (host, late_until) = (&*self.context.host, &lease.standing.witness_late_until);
-        let was_late = host.now() < late_until.get();
-        let is_late = |it: &Witness| {
-            era.lease(it.0).map_or(was_late, |lease| !lease.is_prompt() || lease.delay() > Delay::None)
-        };
-        let rest = if links.iter().any(is_late) { Duration::ZERO } else { self.context.suspect_after() };
+        let host = &*self.context.host;
         let outcome = host.timeout(limit, passed.check_again(host, &era.map, target, &links, rest)).await?;
         if outcome == Err(Failure::Box) {
             lease.standing.forget_pass();
             lease.ended.raise();
         }
-        if outcome.ok()? {
-            late_until.set(host.now() + self.context.timing.hang_up_after);
-        }
-        Some(())
+        outcome.ok()
     }
 
     async fn secure(&self, lease: &Lease) -> Option<()> {

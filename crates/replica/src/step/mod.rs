@@ -256,8 +256,13 @@ impl Step {
     /// How long it is until a box is out: silent for a quarter of the operation's time. One that answers each frame just
     /// in time would take all of that time, so the operation's own wait counts as silence too.
     pub(crate) fn time_to_wait_for(&self, lease: &Lease) -> Duration {
+        self.time_to_wait_after(lease.lateness())
+    }
+
+    /// The same for a box that has been silent for so long.
+    pub(crate) fn time_to_wait_after(&self, silence: Option<Duration>) -> Duration {
         let waited = self.waits_since.get().map(|since| self.context().host.now() - since);
-        let silence = waited.max(lease.lateness()).unwrap_or_default();
+        let silence = waited.max(silence).unwrap_or_default();
         (self.last_deadline.saturating_sub(self.first_began) / 4).saturating_sub(silence)
     }
 

@@ -198,7 +198,8 @@ impl<'a> Flat<'a> {
                 }
                 outcome => Poll::Ready(outcome),
             });
-            outcome.await?.then_some(())?;
+            // It is for a step to wait for a late witness.
+            (outcome.await? && round.awaited().is_empty()).then_some(())?;
         }
         Some(())
     }

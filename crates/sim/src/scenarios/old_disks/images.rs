@@ -166,6 +166,30 @@ fn a_woken_box_answers_no_get_while_its_witnesses_stall() {
     }
 }
 
+/// Without a witness-only box, the third box has the only note that exposes the image. It is late, and never out.
+#[test]
+fn a_woken_box_of_a_bare_pool_answers_no_call_while_the_third_is_only_late() {
+    for cast in casts() {
+        play_on_seeds(2, bare, async move |pool, caller| {
+            let story = Story::new(pool, caller, cast);
+            story.tell(&[KillMender, Put]).await?;
+            let (reader, old) = (new_server(pool).await?, story.the(OLD));
+            story.tell(&[Wait(500), CutFromWriter(LAGGING, 60_000), Wait(2000)]).await?;
+            kill_all(pool, Role::Meta);
+            let image = image_of(old);
+            story.tell(&[Put, Lags]).await?;
+            pool.with_role(Role::Server).iter().filter(|it| it.id != reader.id).for_each(|it| pool.kill(it));
+            // The reader's connections outlive this.
+            old.medium.replace(crate::machine::Medium::new(image));
+            pool.auditor.one_lost.set(true);
+            story.tell(&[Stall(THIRD, 100)]).await?;
+            get(pool, &reader, 0).await;
+            pool.start(Role::Meta);
+            story.tell(&[StartMender, Judge]).await
+        });
+    }
+}
+
 /// A raise of the notch is never noted, so the box may go back on it. It then takes a write, and returns to the disk
 /// that it had abandoned, whose notch is the higher one unless two pages have been turned.
 #[test]
