@@ -128,7 +128,12 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
     // A third box may look well from here, and be of no use to the mender.
     let is_in_doubt =
         canvass.map.doubts_since_recovery(box_id) || examined.examined.verdict == Verdict::Unknown;
-    if !is_in_doubt && !is_needed(&canvass, box_id) {
+    // The mender keeps an old disk out that may have what both other replicas have lost. It can then catch up beside them.
+    let may_have_last_copy = async || {
+        let is_kept = examined.examined.verdict == Verdict::Failed && canvass.has_data(box_id);
+        is_kept && super::check::check(host.clone(), addresses).await.is_ok_and(|it| it.refused > Some(0))
+    };
+    if !is_in_doubt && !is_needed(&canvass, box_id) && !may_have_last_copy().await {
         return Err(refuse("no key waits because of that disk"));
     }
     let plead = async {

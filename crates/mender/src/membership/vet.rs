@@ -36,7 +36,7 @@ pub async fn run(leader: &Leader<'_>) -> Setback {
                     }
                     if vet(leader, box_id, &session).await == Err(Error::Corrupt) {
                         let advice =
-                            "bring back its newer disk, start it on an empty file, or give it up with `ppool replace-box --lost`";
+                            "bring back its newer disk, run `ppool trust-disk` for it, start it on an empty file, or give it up with `ppool replace-box --lost`";
                         tracing::error!(
                             session.address,
                             "an old disk may have what is damaged elsewhere; {advice}"

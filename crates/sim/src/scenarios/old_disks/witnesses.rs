@@ -122,3 +122,25 @@ fn a_write_without_its_witnesses_is_refused_before_it_has_changed_anything() {
         story.tell(&[Up(WITNESS), Served]).await
     });
 }
+
+/// One box has missed a write, and one has forgotten it and kept its note. The third has it, on a disk that is old for other reasons.
+#[test]
+fn trust_disk_brings_back_a_write_that_only_an_old_disk_has() {
+    use super::super::sectors::{bytes_at, overwrite};
+    play_on(three, async |pool, caller| {
+        let story = Story::new(pool, caller, Replica::POSITIONS);
+        let (forgetful, old) = (story.the(THIRD), story.the(OLD));
+        story.tell(&[Put, Wait(500), Cut(LAGGING, 6000), Reset(LAGGING), Wait(2000)]).await?;
+        // The record that the earlier slot names must stay.
+        kill_all(pool, Role::Meta);
+        let slot = slot_on(pool, forgetful, Bucket::default());
+        let earlier = bytes_at(forgetful, slot, layout::SLOT_BYTES);
+        story.tell(&[Put, Shelve(OLD), Wait(3000), KillMender, KillServers, Lags]).await?;
+        overwrite(pool, forgetful, slot, &earlier);
+        story.tell(&[Swap(OLD), Wait(2000), StartMender, HireWriter, Wait(3000), Refused]).await?;
+        let trusted = mender::admin::trust_disk(pool.operator(), &pool.addresses(), &old.address).await;
+        trusted.map_err(|error| error.to_string())?;
+        pool.start(Role::Meta);
+        story.tell(&[Served, Recovers]).await
+    });
+}
