@@ -624,7 +624,7 @@ fn a_medium_that_forgets_its_note_too_costs_no_answer_beside_a_slow_replica() {
 #[test]
 fn a_box_that_goes_back_with_its_memory_costs_no_answer() {
     let search = Search { lie: Lie::Box { has_ticked: true }, views: 0, ..SMALL };
-    assert_eq!(exhaust(search, 2), Verdict::Passed);
+    assert_eq!(exhaust(Search { views: 1, ..search }, 2), Verdict::Passed);
     for omission in [Omission::Passes, Omission::LateCheck] {
         assert!(matches!(exhaust(Search { omission, ..search }, 2), Verdict::Broken(_)), "{omission:?}");
     }
