@@ -125,3 +125,4 @@ Now the desk notes each node that a command has lacked, and voids the run whatev
 
 A lost tether makes the pruner free every node of its collection, though they were sound. A second tether in another bucket would prevent that. It was not built: the loss of any other of the collection's buckets
 damages it too, `check` names it in both cases, and no read is wrong.
+That was the wrong conclusion, and [both losses are now made good](bugs/a-salvage-costs-a-whole-collection.md).

@@ -177,6 +177,7 @@ impl Mender {
             config: &self.config,
             counts: &self.worker.crew.counts,
             leads: &|| true,
+            tied_in: &self.worker.tied_in,
         };
         let duties = [
             leader.keep_majority().boxed_local(),
@@ -200,6 +201,7 @@ impl Mender {
             membership::requests::run(leader).boxed_local(),
             repair::stand_in::run(leader).boxed_local(),
             repair::stand_in::look_ahead(leader).boxed_local(),
+            repair::tethers::record(leader, kit).boxed_local(),
             growth::crumbs::run(leader).boxed_local(),
             worker::scrub::mend_reported(leader, kit).boxed_local(),
         ];

@@ -1,8 +1,11 @@
 //! `salvage`: the operator accepts that some buckets or boxes are lost, and has their keys served again.
 
 use std::process::ExitCode;
+use std::rc::Rc;
 
 use anyhow::{Result, ensure};
+use client::internal::Rescued;
+use fabric::Host;
 use layout::Bucket;
 use mender::admin;
 
@@ -16,7 +19,7 @@ pub struct Args {
     /// As `ppool check` names them
     #[arg(value_name = "PARTITION:INDEX", value_parser = parse_bucket, required_unless_present_any = ["all", "lost"])]
     buckets: Vec<Bucket>,
-    /// Walk the pool as `check` does, and take every bucket that is lost
+    /// Walk the pool as `check` does, and take every bucket that is lost, and every collection that has lost parts
     // Gain, not measured: no bucket has to be named. No reason for the default is recorded. Use it when you accept the
     // loss of all that `check` lists. No journal entry covers the flag; docs/recovery.md does.
     #[arg(long, conflicts_with = "buckets")]
@@ -45,10 +48,34 @@ The writes that only those boxes have are lost, also if they come back, and gets
 A transaction may be left in part. Keys that have no replica on any other box vanish. \
 Start the boxes on their disks instead if you can: that loses nothing.";
 
+/// Rescues the large collections that have lost parts, and names each. Returns whether none is left damaged, as far as keys serve.
+pub async fn rescue_collections(host: Rc<dyn Host>, addresses: &[String]) -> Result<bool> {
+    let (mut unsaid, mut are_all_rescued) = (None, true);
+    let announce = |key: &[u8], outcome: Result<Rescued, client::Error>| {
+        are_all_rescued &= outcome.is_ok();
+        let fate = match outcome {
+            Ok(Rescued { before, after }) => {
+                format!("it had {before} elements and has {after}, of which some may be as they were earlier")
+            }
+            Err(error) => format!(
+                "it stays damaged ({error}); salvage all lost buckets, stop its writers, and run this again"
+            ),
+        };
+        unsaid =
+            unsaid.take().or(say!("the collection \"{}\" has lost parts: {fate}", key.escape_ascii()).err());
+    };
+    if let Err(error) = admin::rescue_collections(host, addresses, announce).await {
+        say!(
+            "not all collections were looked at, for {error}. Once they do, run `ppool salvage --all --accept-loss`"
+        )?;
+    }
+    unsaid.map_or(Ok(are_all_rescued), Err)
+}
+
 fn give_up(args: Args) -> Result<ExitCode> {
     ensure!(args.accept_loss, "{LOST_COST}\nTo go ahead, add --accept-loss.");
     args.pool.with_host(async |host, addresses| {
-        let emptied = admin::give_up(host, addresses, &args.lost).await?;
+        let emptied = admin::give_up(host.clone(), addresses, &args.lost).await?;
         say!(
             "given up: {}. The keys serve in a moment, unless `ppool status` names a disk",
             args.lost.join(", ")
@@ -56,7 +83,7 @@ fn give_up(args: Args) -> Result<ExitCode> {
         if emptied > 0 {
             say!("{emptied} partitions had no replica left, and their keys are lost")?;
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(if rescue_collections(host, addresses).await? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }
 
@@ -84,17 +111,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
             salvaged += 1;
             unsaid = unsaid.take().or(say!("salvaging {lost}").err());
         };
-        admin::salvage(host, addresses, &buckets, announce).await?;
+        admin::salvage(host.clone(), addresses, &buckets, announce).await?;
         unsaid.map_or(Ok(()), Err)?;
         say!("{salvaged} salvaged, {} not lost and left alone", buckets.len() - salvaged)?;
         if unlisted > 0 {
             say!("{unlisted} more are lost; run this again")?;
         }
+        let are_all_rescued = rescue_collections(host, addresses).await?;
         ensure!(
             is_all_judged,
             "buckets that lack a box were not judged, and may be lost too; run this again once `ppool status` says healthy. \
              Keys that have lost two boxes for good need `ppool salvage --lost ADDRESS` first, and `ppool status` names those"
         );
-        Ok(if unlisted > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Ok(if unlisted > 0 || !are_all_rescued { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     })
 }

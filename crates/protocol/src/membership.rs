@@ -88,7 +88,8 @@ pub struct Membership {
     is_reunited: bool,
     /// How often an operator has had buckets salvaged.
     salvages: u32,
-    /// The latest time at which that has been, in milliseconds since 1970.
+    /// The latest time at which that has been, in milliseconds since 1970. It is odd while the partition
+    /// [may have lost tethers](Membership::may_have_lost_tethers).
     salvaged_at_ms: u64,
 }
 
@@ -193,6 +194,22 @@ impl Membership {
         // Both are bounded, so that a version still fits its 63 bits. The second lasts until the year 2248.
         self.salvages = (self.salvages + 1).min(1 << 12);
         self.salvaged_at_ms = self.salvaged_at_ms.max(unix_ms).min(1 << 43);
+        self.accept_loss();
+    }
+
+    fn accept_loss(&mut self) {
+        self.salvaged_at_ms |= 1;
+    }
+
+    /// Whether an operator has accepted a loss of single buckets' states, since each collection was last found to have its
+    /// tethers. Meanwhile a missing tether does not show that a collection is dead.
+    pub fn may_have_lost_tethers(&self) -> bool {
+        self.salvaged_at_ms & 1 == 1
+    }
+
+    /// Records that a walk which began after the last loss has given each collection its tethers.
+    pub fn note_tethers_tied(&mut self) {
+        self.salvaged_at_ms += self.salvaged_at_ms & 1;
     }
 
     /// The seq of a salvaged state, given that of the highest state that can still be read. It leaps, so that no
@@ -219,6 +236,7 @@ impl Membership {
             self.abandon_retirement();
             self.status[replica] = Status::Trusted { since: self.generation };
             self.is_reunited = false;
+            self.accept_loss();
         }
     }
 

@@ -186,6 +186,11 @@ impl<'a> Collection<'a> {
         Collection::reading(&EMPTY, &NoNodes, meter)
     }
 
+    /// For what its root says by itself.
+    pub(crate) fn without_nodes(root: &'a Root) -> Collection<'a> {
+        Collection::reading(root, &NoNodes, &|_| true)
+    }
+
     /// The collection of a root that has no nodes. A call may add 2 GiB to it, for a [builder](tree::Builder) to copy.
     pub fn in_memory(root: &'a mut Root) -> Collection<'a> {
         Collection { root: Access::Write(root), nodes: &NoNodes, meter: &|_| true, change_bytes_max: 2 << 30 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use tree::Pair;
 
 use self::deadlines::Timing;
+pub(crate) use self::deadlines::rescue;
 use crate::collection::{Collection, STEP_COST, Type};
 use crate::error::{Error, Result};
 use crate::flat::{self, Named, pair_bytes, pairs_in};

@@ -32,6 +32,7 @@ mod hash;
 mod list;
 mod members;
 mod position;
+mod rescue;
 mod set;
 mod sorted_set;
 pub mod stream;
@@ -41,6 +42,7 @@ pub use error::{CHANGE_BYTES_MAX, ELEMENT_BYTES_MAX, Error, MEMBER_BYTES_MAX, Re
 pub use hash::Hash;
 pub use list::{End, List};
 pub use members::{Draw, Page};
+pub use rescue::{elements_of, rescue};
 pub use set::Set;
 pub use sorted_set::{Added, Scored, SortedSet};
 pub use stream::Stream;

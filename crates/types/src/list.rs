@@ -55,6 +55,13 @@ impl Header {
     }
 }
 
+/// See [`rescue`](crate::rescue()). The elements get new positions.
+pub(crate) fn rescue(pairs: tree::Pairs) -> (Vec<u8>, tree::Pairs) {
+    let header = Header { low: MIDDLE, high: MIDDLE + pairs.len() as u64, has_fractions: false };
+    let placed = (MIDDLE..).zip(pairs.into_values()).map(|(at, element)| (whole(at).to_vec(), element));
+    (header.encode().to_vec(), placed.collect())
+}
+
 /// Elements in the order that they were given. Indexes count from 0 at the front.
 pub struct List<'a> {
     collection: Collection<'a>,

@@ -1,6 +1,7 @@
 //! Sorted sets. Each member has [two keys](keys).
 
 mod keys;
+mod rescue;
 
 use std::ops::{Bound, Range, RangeBounds};
 
@@ -8,6 +9,7 @@ use smallvec::SmallVec;
 use tree::gather;
 
 use self::keys::{Held, Value, by_member, ordinal};
+pub(crate) use self::rescue::rescue;
 use crate::collection::{Collection, Key, Order, SEARCH_COST, Type, Write, Writes};
 use crate::error::{ELEMENT_BYTES_MAX, Error, Result, ensure};
 use crate::members::{self, BY_MEMBER, Draw, ONE_PAGE_MAX, PREFIX_BYTES, Page};

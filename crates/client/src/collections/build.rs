@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{HashSlot, ValueKind};
-use tree::{Builder, JobId, NewNodes};
+use tree::{Builder, JobId, NewNodes, Root};
 
 use super::hidden::{Hidden, NODES_AT_ONCE, Part};
 use super::{call, tether};
@@ -91,7 +91,16 @@ impl Build {
     }
 
     /// Stores the collection, in place of any value that its key has. If it is empty, that deletes the key.
-    pub async fn finish(mut self) -> Result<(), Error> {
+    pub async fn finish(self) -> Result<(), Error> {
+        self.store_root(None).await.map(drop)
+    }
+
+    /// The same, only in place of a collection at this version, whose deadline it takes over. Returns the root if it is stored.
+    pub(crate) async fn finish_in_place_of(self, old: tree::Version) -> Result<Option<Root>, Error> {
+        self.store_root(Some(old)).await
+    }
+
+    async fn store_root(mut self, in_place_of: Option<tree::Version>) -> Result<Option<Root>, Error> {
         let mut keys = vec![self.key.clone()];
         if let Some((builder, site)) = self.builder.take() {
             let plan = builder.finish().map_err(from_tree)?;
@@ -104,16 +113,26 @@ impl Build {
         let Build { hidden, curfew, key, expires_at_ms, collection, .. } = self;
         let (shared, timeline, scaffold) = (&hidden.shared, hidden.timeline, keys.get(1).cloned());
         let (desk, value) = (Desk::new(&shared.stock), collection.encode());
+        let (is_empty, stock) = (collection.root.is_empty(), shared.stock.clone());
         let replace = move |update: &mut Update| {
+            let is_as_it_was = |old| {
+                let held = update.stored_collection(&stock, &key);
+                held.is_ok_and(|held| held.is_some_and(|it| it.root.version() == old))
+            };
+            if !in_place_of.is_none_or(is_as_it_was) {
+                return Some(None);
+            }
+            let kept_deadline = || update.get(&key)?.expires_at_ms();
+            let expires_at_ms = if in_place_of.is_some() { kept_deadline() } else { expires_at_ms };
             if !update.require(timeline) || scaffold.as_ref().is_some_and(|scaffold| !update.delete(scaffold))
             {
                 return None;
             }
             let (_, sequel) = update.run_at(&desk, |update| update.delete(&key));
-            if !collection.root.is_empty() {
+            if !is_empty {
                 update.put_kind(&key, value.clone(), ValueKind::COLLECTION, expires_at_ms);
             }
-            Some(sequel)
+            Some(Some(sequel))
         };
         let now = shared.host().now();
         match call::once(
@@ -126,11 +145,12 @@ impl Build {
         )
         .await
         {
-            Ok(Some(sequel)) => _ = call::follow_up(&hidden, sequel),
+            Ok(Some(Some(sequel))) => _ = call::follow_up(&hidden, sequel),
+            Ok(Some(None)) => return Ok(None),
             Ok(None) | Err(LAPSED) => return Err(Error::Unavailable),
             Err(error) => return Err(error),
         }
-        Ok(())
+        Ok(Some(collection.root))
     }
 
     fn scaffold_deadline_ms(&self) -> Option<u64> {

@@ -10,26 +10,32 @@ use tree::Checker;
 
 use super::chores::Outline;
 use super::hidden::{GONE, Hidden, NODES_AT_ONCE, Part, Shelf};
+use super::tether;
 use crate::error::Error;
 use crate::shared::Shared;
 use crate::update::collection::Collection;
 use crate::update::desk::from_tree;
 
+/// The key and the value of each collection in the bucket.
+pub async fn roots(hidden: &Hidden, bucket: Bucket) -> Result<Vec<(Bytes, Bytes)>, Error> {
+    let is_root = |entry: &Entry| entry.role == Role::Value && entry.kind == ValueKind::COLLECTION;
+    let listed = hidden.list(bucket, is_root).await?;
+    Ok(listed.into_iter().map(|(name, item)| (hidden.geometry().key_of(name), item.value)).collect())
+}
+
 /// For each collection in the bucket, its key, and how many hidden keys it has if it is sound.
 pub async fn bucket(shared: &Rc<Shared>, bucket: Bucket) -> Result<Vec<(Bytes, Result<u64, Error>)>, Error> {
     let hidden = Hidden::new(shared);
-    let is_root = |entry: &Entry| entry.role == Role::Value && entry.kind == ValueKind::COLLECTION;
     let mut verdicts = Vec::new();
-    for (name, item) in hidden.list(bucket, is_root).await? {
-        let key = shared.node.geometry.key_of(name);
-        let verdict = async { check(&hidden, &key, &Collection::decode(&item.value)?).await }.await;
+    for (key, value) in roots(&hidden, bucket).await? {
+        let verdict = async { check(&hidden, &key, &Collection::decode(&value)?).await }.await;
         verdicts.push((key, verdict));
     }
     Ok(verdicts)
 }
 
 /// It reads each node from the boxes, never from the cache, and leaves out those that jobs replace meanwhile.
-async fn check(hidden: &Hidden, key: &Bytes, collection: &Collection) -> Result<u64, Error> {
+pub async fn check(hidden: &Hidden, key: &Bytes, collection: &Collection) -> Result<u64, Error> {
     let (mut checker, mut fetched) = (Checker::new(&collection.root), BTreeMap::new());
     let (mut count, mut missing) = (0, Vec::new());
     while let wanted @ [next, ..] = &checker.wanted()[..] {
@@ -49,11 +55,13 @@ async fn check(hidden: &Hidden, key: &Bytes, collection: &Collection) -> Result<
             }
         }
     }
-    let mut lacks_tether = false;
+    // The mender is about to tie it again.
+    let (needs_tether, mut lacks_tether) = (!tether::may_be_lost(hidden), false);
     for &site in &collection.sites {
         let is_tied = hidden.get(&hidden.key(site, Part::Tether)).await?.is_some();
         count += u64::from(is_tied);
-        lacks_tether |= !is_tied && collection.sites.len() == 1 && collection.root.top().is_some();
+        lacks_tether |=
+            needs_tether && !is_tied && collection.sites.len() == 1 && collection.root.top().is_some();
     }
     if missing.is_empty() && !lacks_tether {
         return checker.finish().map(|()| count).map_err(from_tree);

@@ -12,6 +12,7 @@
 //! | [`prune`] | Finds the dead nodes that nobody has freed. |
 //! | [`build`], [`pieces`] | Make a collection in bulk, and take one apart for an export. |
 //! | [`check`] | Verifies a tree. |
+//! | [`rescue`] | Makes good what a salvage has done to tethers and trees. |
 //! | [`hidden`] | Names, reads and writes hidden keys. |
 
 pub mod build;
@@ -21,6 +22,7 @@ pub mod chores;
 pub mod hidden;
 pub mod pieces;
 pub mod prune;
+pub mod rescue;
 pub mod steward;
 pub(crate) mod stewards;
 pub mod tether;

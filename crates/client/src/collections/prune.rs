@@ -21,7 +21,7 @@ use tree::{Fate, Node};
 
 use super::hidden::{Hidden, NODES_AT_ONCE, Part, Shelf};
 use super::tether::{self, Owner};
-use super::{chores, steward};
+use super::{chores, rescue, steward};
 use crate::error::Error;
 use crate::intents::meet::Janitor;
 use crate::shared::Shared;
@@ -149,6 +149,11 @@ impl Pruner {
             }
         }
         pruned
+    }
+
+    /// Ties all tethers again, from `cursor` on. After a failure it can go on from there.
+    pub async fn retie(&self, cursor: &Cell<u64>) -> Result<(), Error> {
+        rescue::retie(&Hidden::new(&self.shared), cursor).await
     }
 
     fn put_off(&self, bucket: Bucket, pruned: &mut Pruned) {

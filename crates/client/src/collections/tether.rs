@@ -13,6 +13,8 @@
 //!
 //! A root thus only goes on to later leads. Whoever reads their keys in order, finds the site at none, and then finds the tether
 //! unchanged, knows that the site is dead. So are all nodes that are seen before their tether is found absent.
+//!
+//! A salvage or a trusted disk may set a tether or a root back. Nothing is dead until all have been [tied again](super::rescue::retie).
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -75,15 +77,26 @@ pub async fn tie(
 pub enum Owner {
     /// The collection at this key, as it was after the search began.
     Key(Bytes, Rc<Collection>),
-    /// Its collection is being built, or has just moved.
+    /// Its collection is being built, has just moved, or may have lost its tether.
     Unsettled,
     /// It is dead for good, and its tether has been deleted.
     Nobody,
 }
 
+/// Whether a tether that has been read may lack a lead which its site needs.
+pub fn may_be_lost(hidden: &Hidden) -> bool {
+    let map = hidden.shared.node.map();
+    map.partitions.iter().any(|it| it.membership.may_have_lost_tethers())
+}
+
 pub async fn follow(hidden: &Hidden, site: Site) -> Result<Owner, Error> {
     let (tether, scaffold) = (hidden.key(site, Part::Tether), hidden.key(site, Part::Scaffold));
-    let Some(item) = hidden.get(&tether).await? else { return Ok(Owner::Nobody) };
+    // A loss may come while this reads, and so may the end of the doubt.
+    let was_in_doubt = may_be_lost(hidden);
+    let is_in_doubt = || was_in_doubt || may_be_lost(hidden);
+    let Some(item) = hidden.get(&tether).await? else {
+        return Ok(if is_in_doubt() { Owner::Unsettled } else { Owner::Nobody });
+    };
     for (_, key) in decode(&item.value)? {
         if key == scaffold {
             if hidden.update(&key, Needs::Entries, |update, key| update.version(key).is_some()).await? {
@@ -93,6 +106,9 @@ pub async fn follow(hidden: &Hidden, site: Site) -> Result<Owner, Error> {
         {
             return Ok(Owner::Key(key, collection));
         }
+    }
+    if is_in_doubt() {
+        return Ok(Owner::Unsettled);
     }
     let version = item.version;
     let cut =

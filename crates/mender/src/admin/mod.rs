@@ -33,6 +33,7 @@ pub use check::{BoxCheck, Checker, check};
 pub use check_buckets::Walk;
 pub use check_progress::SoundWalk;
 pub use check_report::CheckReport;
+pub use collections::rescue_collections;
 pub(crate) use common::visit;
 pub use common::{Error, greeting_if_empty, require_empty};
 pub(crate) use compare::compare_on;

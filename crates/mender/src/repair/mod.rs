@@ -3,4 +3,5 @@
 pub(crate) mod outliers;
 pub(crate) mod salvage;
 pub(crate) mod stand_in;
+pub(crate) mod tethers;
 pub(crate) mod wreck;

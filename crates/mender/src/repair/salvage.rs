@@ -134,7 +134,7 @@ pub fn quote(geometry: &layout::Geometry, key: &[u8]) -> String {
     if geometry.is_alias(key) {
         "?".into()
     } else if geometry.hidden_label(key).is_some() {
-        "(a part of a collection, which `ppool check` names afterwards if it was needed)".into()
+        "(a part of a collection, which is named afterwards if that costs it elements)".into()
     } else {
         format!("\"{}\"", key.escape_ascii())
     }

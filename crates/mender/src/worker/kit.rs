@@ -1,8 +1,10 @@
 //! What the patrols' jobs have in common.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use protocol::Timeline;
 use replica::Node;
 
 use crate::config::{Config, Counts};
@@ -15,6 +17,8 @@ pub struct Kit<'a> {
     pub counts: &'a Counts,
     /// Whether this is the leader's thread.
     pub leads: &'a dyn Fn() -> bool,
+    /// The timeline in which this thread has [tied all tethers](crate::repair::tethers).
+    pub tied_in: &'a Cell<Option<Timeline>>,
 }
 
 impl Kit<'_> {

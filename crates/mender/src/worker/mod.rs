@@ -24,6 +24,7 @@ use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Map, MapVersion, TaskState, TaskTag};
+use protocol::Timeline;
 use replica::{Error, Lease, Node, board};
 
 use self::catch_up::{Leg, Stop, Walk};
@@ -69,6 +70,8 @@ pub struct Worker {
     pub crew: Crew,
     config: Config,
     node: RefCell<Option<Rc<Node>>>,
+    /// See [`Kit::tied_in`].
+    pub(crate) tied_in: Cell<Option<Timeline>>,
 }
 
 /// What a worker has last read on the boards.
@@ -95,7 +98,7 @@ fn reach_of(node: &Node) -> Reach {
 
 impl Worker {
     pub fn new(host: Rc<dyn Host>, crew: Crew) -> Worker {
-        Worker { host, config: crew.config.clone(), crew, node: RefCell::default() }
+        Worker { host, config: crew.config.clone(), crew, node: RefCell::default(), tied_in: Cell::default() }
     }
 
     pub(crate) fn node(&self) -> Option<Rc<Node>> {
@@ -148,7 +151,8 @@ impl Worker {
             let node = self.node.borrow().clone();
             match node {
                 Some(node) => {
-                    let kit = Kit { node: &node, config: &self.config, counts: &self.crew.counts, leads };
+                    let (counts, tied_in) = (&self.crew.counts, &self.tied_in);
+                    let kit = Kit { node: &node, config: &self.config, counts, leads, tied_in };
                     let jobs = [
                         self.work_with(&node).boxed_local(),
                         patrol::run(kit, is_first).boxed_local(),

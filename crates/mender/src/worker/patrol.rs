@@ -18,6 +18,7 @@ use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
 use replica::{Lease, Node, Signal};
 
 use crate::config::Counts;
+use crate::repair::tethers;
 use crate::worker::cap::{Debt, is_capped};
 use crate::worker::kit::Kit;
 use crate::worker::scrub::Depth;
@@ -85,7 +86,7 @@ pub async fn run(kit: Kit<'_>, counts_passes: bool) {
         }
     };
     let walks = join_all(beats.iter().map(|beat| beat.keep_walking(counts_passes)));
-    futures::join!(watch, walks, reap::keep_pruning(kit, pruner));
+    futures::join!(watch, walks, reap::keep_pruning(kit, pruner), tethers::keep_tying(kit, pruner));
 }
 
 /// The lease on the box that has the patrols' words. Workers that choose different ones only do the work twice.

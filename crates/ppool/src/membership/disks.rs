@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use mender::admin::{self, Trusted};
 
 use crate::options::PoolPath;
+use crate::salvage::rescue_collections;
 use crate::say::say;
 
 const TRUST_COST: &str = "\
@@ -30,8 +31,11 @@ pub fn trust_disk(args: TrustArgs) -> Result<()> {
     ensure!(args.accept_loss, "{TRUST_COST}\nTo go ahead, add --accept-loss.");
     args.pool.with_host(async |host, addresses| {
         let address = &args.address;
-        match admin::trust_disk(host, addresses, address).await? {
-            Trusted::LetIn => say!("{address} is let in, and its keys serve in a moment")?,
+        match admin::trust_disk(host.clone(), addresses, address).await? {
+            Trusted::LetIn => {
+ say!("{address} is let in, and its keys serve in a moment")?;
+ ensure!(rescue_collections(host, addresses).await?, "a collection stays damaged");
+}
             Trusted::WaitsFor(others) => say!(
                 "{address} is trusted until it restarts, but no mender can be elected without {}; see `ppool status`",
                 others.join(" or ")

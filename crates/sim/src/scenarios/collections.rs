@@ -8,7 +8,6 @@ use futures::future::{join_all, try_join_all};
 
 use super::answers::said;
 use super::restores::restore;
-use super::salvage::salvage;
 use super::transactions::another_server;
 use super::*;
 use crate::collections::{
@@ -27,31 +26,33 @@ fn roomy(recipe: &mut Recipe) {
     (recipe.lease_slots, recipe.wall_skew_ms, recipe.scratch_bytes) = (24, 0, 64 << 10);
 }
 
-fn play_roomy(script: impl AsyncFnOnce(&Rc<Pool>, Server) -> Result<(), String> + Clone + 'static) {
+pub(super) fn play_roomy(
+    script: impl AsyncFnOnce(&Rc<Pool>, Server) -> Result<(), String> + Clone + 'static,
+) {
     play_on_seeds(2, roomy, async move |pool, caller| script(pool, caller.server).await);
 }
 
 /// Makes a tree of three levels, by 80 writes.
-async fn fill(server: &Server, key: &'static str) -> Result<(), String> {
+pub(super) async fn fill(server: &Server, key: &'static str) -> Result<(), String> {
     for _ in 0..10 {
         said(grow(server, key, 8).await)?;
     }
     Ok(())
 }
 
-async fn read_all(server: &Server, key: &'static str) -> Result<(u64, Vec<tree::Pair>), Error> {
+pub(super) async fn read_all(server: &Server, key: &'static str) -> Result<(u64, Vec<tree::Pair>), Error> {
     server.update([key], move |update| read_in(update, key)).await?
 }
 
 /// Has a new server, whose cache is empty, read the collection. Returns its number of writes.
-async fn read_cold(pool: &Rc<Pool>, key: &'static str) -> Result<u64, String> {
+pub(super) async fn read_cold(pool: &Rc<Pool>, key: &'static str) -> Result<u64, String> {
     let (node, reader) = another_server(pool).await?;
     let found = said(read_all(&reader.server, key).await)?;
     pool.kill(&node);
     require(found.0 > 0 && Log::default().is_right(&found), "the collection is wrong").map(|()| found.0)
 }
 
-async fn hidden_keys(server: &Server) -> Result<Vec<Bytes>, String> {
+pub(super) async fn hidden_keys(server: &Server) -> Result<Vec<Bytes>, String> {
     let (mut keys, mut cursor) = (Vec::new(), None);
     while cursor != Some(0) {
         let (next, items) = said(server.scan_items(cursor.unwrap_or(0), 100).await)?;
@@ -555,43 +556,6 @@ fn nodes_are_found_and_pruned_while_the_index_doubles() {
 }
 
 /// The shortest hidden key is the tether, without which the pruner frees all nodes.
-#[test]
-fn a_salvage_that_drops_a_node_or_a_tether_gives_errors_and_no_wrong_answer() {
-    for drops_tether in [false, true] {
-        play_roomy(async move |pool, server| {
-            fill(&server, KEY).await?;
-            has_only_live_nodes(pool).await?;
-            let mut keys = hidden_keys(&server).await?;
-            keys.sort_by_key(Bytes::len);
-            let (bucket, fingerprint) = pool.plan.geometry.locate(&keys[usize::from(!drops_tether)]);
-            for model in pool.network.boxes.iter().filter(|it| has_replica(&server.node().map(), it)) {
-                let state = header_on(pool, model, bucket).ok_or("no record")?.state;
-                let entry = state.parts(fingerprint).next().ok_or("the key is not there")?;
-                pool.auditor.damaged.borrow_mut().push(model.address.clone());
-                scene(!entry.is_in_pieces(), "the value is in pieces")?;
-                flip_two_bits(model, entry.address + u64::from(entry.key_bytes));
-            }
-            let lost = salvage(pool, bucket).await?;
-            require(lost.to_string().contains("unreadable: (a part of a collection"), &format!("{lost}"))?;
-            let is_named = async || {
-                let report = check(pool).await?;
-                require(
-                    report.problems.iter().any(|it| it.contains(KEY)),
-                    "the check does not name the collection",
-                )
-            };
-            pool.eventually(ms(10_000), is_named).await?;
-            let reader = another_server(pool).await?.1.server;
-            let found = read_all(&reader, KEY).await;
-            let is_right =
-                found.as_ref().is_ok_and(|it| drops_tether && it.0 == 80 && Log::default().is_right(it));
-            require(is_right || found == Err(Error::Corrupt), "a read is wrong")?;
-            insist(pool, async |server| server.delete(KEY).await).await?;
-            has_no_nodes(pool).await
-        });
-    }
-}
-
 /// This undoes writes, so it runs without the audit.
 #[test]
 fn nodes_that_a_restore_has_brought_back_to_life_are_not_freed() {

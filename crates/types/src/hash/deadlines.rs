@@ -75,6 +75,31 @@ fn key_by_deadline(deadline_ms: u64, field: &[u8]) -> Key {
     [BY_DEADLINE].iter().chain(&deadline_ms.to_be_bytes()).chain(field).copied().collect()
 }
 
+/// See [`rescue`](crate::rescue()). Either key of a deadline has all of it. A field that has lost both no longer expires.
+pub(crate) fn rescue(damaged: &Collection, mut pairs: tree::Pairs) -> Result<(Vec<u8>, tree::Pairs)> {
+    let old = Timing::of(damaged).ok_or(Error::MALFORMED)?;
+    let mut deadlines = BTreeMap::new();
+    // Those by field come last, for a field has only one of them.
+    for (key, value) in pairs.split_off(&[BY_FIELD][..]).into_iter().rev() {
+        let found = match key.split_first() {
+            Some((&BY_DEADLINE, rest)) => rest.split_first_chunk(),
+            _ => value.first_chunk().zip(key.get(members::PREFIX_BYTES..)),
+        };
+        deadlines.extend(found.map(|(ms, field)| (field.to_vec(), u64::from_be_bytes(*ms))));
+    }
+    let mut timing = Timing { timed: 0, lapsed: 0, next_ms: NEVER, ..old };
+    for (field, deadline_ms) in deadlines {
+        if old.has_lapsed(Some(deadline_ms)) {
+            pairs.remove(&members::key_of(&field)[..]);
+        } else if pairs.contains_key(&members::key_of(&field)[..]) {
+            pairs.insert(key_by_field(&field).to_vec(), deadline_ms.to_be_bytes().to_vec());
+            pairs.insert(key_by_deadline(deadline_ms, &field).to_vec(), Vec::new());
+            (timing.timed, timing.next_ms) = (timing.timed + 1, timing.next_ms.min(deadline_ms));
+        }
+    }
+    Ok((timing.header().to_vec(), pairs))
+}
+
 /// Distinct fields, each with its stored deadline and its new one.
 pub(super) type Retimed<'f> = BTreeMap<&'f [u8], (Option<u64>, Option<u64>)>;
 

@@ -14,7 +14,7 @@ use super::id::{Id, NewId};
 use crate::collection::{Collection, Key, Order, SEARCH_COST, STEP_COST, Type, Write, Writes};
 use crate::error::{Error, Result, ensure};
 
-const EXISTS: u8 = 0;
+pub(super) const EXISTS: u8 = 0;
 /// A rough trim removes entries in runs of this many, as Redis does with its default settings.
 const ROUGH_STEP: u64 = 100;
 
@@ -60,7 +60,7 @@ pub(super) struct Header {
 }
 
 impl Header {
-    fn decode(bytes: &[u8]) -> Option<Header> {
+    pub fn decode(bytes: &[u8]) -> Option<Header> {
         let mut reader = Reader(bytes.get(1..)?);
         let (len, first_id) = (reader.number()?, reader.id()?);
         let (last_id, max_deleted_id) = (reader.id()?, reader.id()?);
@@ -73,7 +73,7 @@ impl Header {
         })
     }
 
-    fn encode(self) -> Key {
+    pub fn encode(self) -> Key {
         let History { last_id, max_deleted_id, entries_added } = self.history;
         let start = Writer::new(Type::Stream as u8).number(self.len).id(self.first_id);
         start.id(last_id).id(max_deleted_id).number(entries_added).number(self.numbers).0

@@ -10,9 +10,9 @@ use super::id::Id;
 use crate::collection::{Collection, Key, Order, SEARCH_COST, Write, Writes};
 use crate::error::{Error, MEMBER_BYTES_MAX, Result, ensure};
 
-const GROUPS: u8 = 1;
-const CONSUMERS: u8 = 2;
-const PENDING: u8 = 3;
+pub(super) const GROUPS: u8 = 1;
+pub(super) const CONSUMERS: u8 = 2;
+pub(super) const PENDING: u8 = 3;
 const PENDING_BY_CONSUMER: u8 = 4;
 
 const LONG_NAME: Error = Error::Limit("the name of a group or a consumer may have 16 KiB");
@@ -69,7 +69,7 @@ impl<'n> GroupRecord<'n> {
         Writer::new(GROUPS).bytes(name).0
     }
 
-    fn decode(name: &'n [u8], value: &[u8]) -> Option<GroupRecord<'n>> {
+    pub fn decode(name: &'n [u8], value: &[u8]) -> Option<GroupRecord<'n>> {
         let mut reader = Reader(value);
         let (number, last_id, entries_read) = (reader.number()?, reader.id()?, reader.option()?);
         let progress = Progress { last_id, entries_read };
@@ -82,7 +82,7 @@ impl<'n> GroupRecord<'n> {
         Write { key: GroupRecord::key(self.name), value: Some(value.id(self.highest_pending).0), was_there }
     }
 
-    fn prefix(self, index: u8) -> Writer {
+    pub fn prefix(self, index: u8) -> Writer {
         Writer::new(index).number(self.number)
     }
 
@@ -112,7 +112,7 @@ impl<'n> ConsumerRecord<'n> {
         group.prefix(CONSUMERS).bytes(name).0
     }
 
-    fn decode(name: &'n [u8], value: &[u8]) -> Option<ConsumerRecord<'n>> {
+    pub fn decode(name: &'n [u8], value: &[u8]) -> Option<ConsumerRecord<'n>> {
         let mut reader = Reader(value);
         let (number, seen_ms, active_ms) = (reader.number()?, reader.number()?, reader.option()?);
         Some(ConsumerRecord { name, number, seen_ms, active_ms })

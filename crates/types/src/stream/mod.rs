@@ -30,9 +30,11 @@ mod groups;
 mod id;
 mod pending;
 mod references;
+mod rescue;
 
 pub use entries::{Clock, Entry, History, Keep, Stream};
 pub use groups::{Consumer, Group, Progress};
 pub use id::{Id, NewId};
 pub use pending::{Claim, Pending, Sweep};
 pub use references::{References, Removal};
+pub(crate) use rescue::rescue;

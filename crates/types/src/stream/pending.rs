@@ -62,15 +62,15 @@ pub struct Sweep {
 
 /// What the tree holds for a pending entry, without the consumer's name.
 #[derive(Clone, Copy, PartialEq)]
-struct Delivery {
-    at_ms: u64,
+pub(super) struct Delivery {
+    pub at_ms: u64,
     count: u64,
     /// The consumer's number.
-    owner: u64,
+    pub owner: u64,
 }
 
 impl Delivery {
-    fn decode(value: &[u8]) -> Option<(Delivery, &[u8])> {
+    pub fn decode(value: &[u8]) -> Option<(Delivery, &[u8])> {
         let mut reader = Reader(value);
         Some((
             Delivery { at_ms: reader.number()?, count: reader.number()?, owner: reader.number()? },

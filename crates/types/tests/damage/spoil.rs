@@ -112,3 +112,29 @@ pub fn spoil(part: usize, at: usize, cut: usize, patch: &[u8]) -> bool {
     };
     exercise().is_ok()
 }
+
+/// Rescues each type without each of its nodes in turn, and without none. The result must take every call.
+#[test]
+fn a_rescued_collection_of_any_type_is_sound() {
+    use super::types::{elements_of, rescue};
+    for kind in TYPES {
+        let (root, nodes) = sample(kind);
+        let nodes = std::collections::BTreeMap::from_iter(nodes);
+        for lost in nodes.keys().map(Some).chain([None]) {
+            let mut left = nodes.clone();
+            left.retain(|id, _| Some(id) != lost);
+            let (header, pairs) = rescue(&root, root.rescue(&left)).unwrap();
+            let (mut rescued, mut nodes) = (Root::new(CollectionId(2)), Nodes::new());
+            rescued.set_header(&header);
+            pairs.iter().for_each(|(key, value)| _ = rescued.insert(&nodes, key, value).unwrap());
+            let [before, after] = [&root, &rescued].map(|root| elements_of(root).unwrap());
+            assert!(lost.is_some() || after == before, "a whole {kind:?} has {after} elements of {before}");
+            assert!(after * 2 >= before, "a {kind:?} without {lost:?} has {after} elements of {before}");
+            for round in 8..12 {
+                use_as(kind, &mut rescued, &nodes, round)
+                    .and(run_job(&mut rescued, &mut nodes, round))
+                    .unwrap();
+            }
+        }
+    }
+}

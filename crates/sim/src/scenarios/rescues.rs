@@ -1,0 +1,111 @@
+//! What a salvage costs a large collection: only the elements that are gone.
+
+use bytes::Bytes;
+use client::{Error, Expiry, Server};
+use tree::Node;
+
+use super::answers::said;
+use super::collections::{fill, hidden_keys, play_roomy, read_all, read_cold};
+use super::salvage::salvage;
+use super::transactions::another_server;
+use super::*;
+use crate::collections::{grow, has_no_nodes, has_only_live_nodes, insist};
+use crate::endings::check;
+
+const KEY: &str = "room";
+
+/// Makes a collection, damages the hidden key that `choose` picks on all boxes, and has that bucket salvaged.
+async fn lose_hidden_key(
+    pool: &Rc<Pool>,
+    server: &Server,
+    choose: impl AsyncFnOnce(Vec<Bytes>) -> Result<Bytes, String>,
+) -> Result<Vec<tree::Pair>, String> {
+    fill(server, KEY).await?;
+    has_only_live_nodes(pool).await?;
+    let (_, pairs) = said(read_all(server, KEY).await)?;
+    let (bucket, fingerprint) = pool.plan.geometry.locate(&choose(hidden_keys(server).await?).await?);
+    for model in pool.network.boxes.iter().filter(|it| has_replica(&server.node().map(), it)) {
+        let state = header_on(pool, model, bucket).ok_or("no record")?.state;
+        let entry = state.parts(fingerprint).next().ok_or("the key is not there")?;
+        pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        scene(!entry.is_in_pieces(), "the value is in pieces")?;
+        flip_two_bits(model, entry.address + u64::from(entry.key_bytes));
+    }
+    let lost = salvage(pool, bucket).await?;
+    require(lost.to_string().contains("unreadable: (a part of a collection"), &format!("{lost}"))?;
+    Ok(pairs)
+}
+
+/// Of the nodes that are leaves, or else of those that are not, the one with most links and then most bytes.
+async fn largest_node(server: &Server, keys: Vec<Bytes>, is_leaf: bool) -> Result<Bytes, String> {
+    let (mut nodes, mut cursor) = (Vec::new(), None);
+    while cursor != Some(0) {
+        let (next, items) = said(server.scan_items(cursor.unwrap_or(0), 100).await)?;
+        // A node's first byte is its height, or 255 for a value.
+        let is_wanted = |value: &[u8]| if is_leaf { value[0] == 0 } else { (1..255).contains(&value[0]) };
+        let wanted = items.into_iter().filter(|(key, item)| keys.contains(key) && is_wanted(&item.value));
+        nodes.extend(wanted.filter_map(|(key, it)| {
+            Some((Node::decode(&it.value).ok()?.links().count(), it.value.len(), key))
+        }));
+        cursor = Some(next);
+    }
+    nodes.into_iter().max().map(|it| it.2).ok_or("there is no such node".into())
+}
+
+async fn rescue(pool: &Pool) -> Result<Vec<String>, String> {
+    let mut said = Vec::new();
+    let announce = |key: &[u8], outcome| said.push(format!("{} {outcome:?}", key.escape_ascii()));
+    let rescue = mender::admin::rescue_collections(pool.operator(), &pool.addresses(), announce).await;
+    rescue.map(|()| said).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_salvage_that_drops_a_tether_costs_no_element() {
+    play_roomy(async |pool, server| {
+        let shortest =
+            async |keys: Vec<Bytes>| keys.into_iter().min_by_key(Bytes::len).ok_or("no key".into());
+        lose_hidden_key(pool, &server, shortest).await?;
+        // The pruner comes by many times.
+        pool.world.sleep(ms(10_000)).await;
+        require(read_cold(pool, KEY).await? == 80, "a write is missing")?;
+        has_only_live_nodes(pool).await?;
+        require(rescue(pool).await?.is_empty(), "a sound collection is named")?;
+        // Only the pruner frees the nodes of a collection that has been overwritten.
+        insist(pool, async |server| server.put(KEY, "text").await).await?;
+        has_no_nodes(pool).await
+    });
+}
+
+#[test]
+fn a_salvage_that_drops_a_node_gives_errors_and_then_costs_only_what_that_node_had() {
+    for is_leaf in [true, false] {
+        play_roomy(async move |pool, server| {
+            let choose = async |keys| largest_node(&server, keys, is_leaf).await;
+            let before = lose_hidden_key(pool, &server, choose).await?;
+            let is_named = async || {
+                let is_named = check(pool).await?.problems.iter().any(|it| it.contains(KEY));
+                require(is_named, "the check does not name the collection")
+            };
+            pool.eventually(ms(10_000), is_named).await?;
+            let reader = another_server(pool).await?.1.server;
+            require(read_all(&reader, KEY).await == Err(Error::Corrupt), "a read is wrong")?;
+            said(reader.expire(KEY, Expiry::After(ms(3_600_000))).await)?;
+            pool.world.sleep(ms(5000)).await;
+
+            let named = rescue(pool).await?;
+            let (writes, after) = said(read_all(&reader, KEY).await)?;
+            let counts = format!("{KEY} Ok(Rescued {{ before: {}, after: {} }})", before.len(), after.len());
+            require(writes == 80 && named == [counts], &format!("the command says {named:?}"))?;
+            // A leaf has a small part of the keys, and an inner node only the latest changes of some.
+            let kept = before.iter().filter(|pair| after.contains(pair)).count();
+            require(kept * 4 >= before.len() * 3, &format!("{kept} of {} keys are left", before.len()))?;
+            require(!is_leaf || kept == after.len(), "a key has changed")?;
+            let expires = reader.update([KEY], |it| it.get(KEY).and_then(|it| it.expires_at_ms()).is_some());
+            require(said(expires.await)?, "the deadline is gone")?;
+            said(grow(&reader, KEY, 8).await)?;
+            has_only_live_nodes(pool).await?;
+            insist(pool, async |server| server.delete(KEY).await).await?;
+            has_no_nodes(pool).await
+        });
+    }
+}
