@@ -1,14 +1,15 @@
 //! What a command needs its user to be permitted, and the check of that.
 //!
-//! A client's command is [admitted](admit) before it joins the pipeline, so nothing that runs commands need know of users.
-//! Only a script, whose commands are not known by then, takes its [`Scope`] along.
+//! A client's command is [admitted](admit) before it joins the pipeline, and checked again if the rights change before its
+//! turn. So nothing that runs commands need know of users. Only a script, whose commands are not known by then,
+//! takes its [`Scope`] along.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use client::Database;
 
-use super::{Action, Request, databases, sort, tracking};
+use super::{Action, Request, databases, sort};
 use crate::resp::reply::{Reply, quoted};
 use crate::resp::words::option_name;
 use crate::stats::activity::Client;
@@ -40,9 +41,6 @@ pub fn admit(
         return Err(DATABASE_IN_DOUBT);
     }
     databases::place(&mut request, database);
-    if let Some(state) = &session.tracking {
-        tracking::mark(state, &mut request, || context() == Context::Transaction);
-    }
     check(session, &mut request, database, context)?;
     Ok(request)
 }

@@ -15,8 +15,8 @@ use crate::setting::Hold;
 use crate::shared::Shared;
 use crate::stats::activity::{Client, Registration};
 use crate::store::Store;
-use crate::tracker::Stale;
-use crate::users::{DEFAULT, Login};
+use crate::tracker::{Stale, Trail};
+use crate::users::{DEFAULT, Login, User};
 
 /// What CLIENT REPLY has asked for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -46,10 +46,10 @@ pub struct Tracking {
     pub stale: Arc<Stale>,
     /// What CLIENT CACHING may ask for: yes under OPTIN, and no under OPTOUT.
     pub asks_for: Option<bool>,
-    /// It has asked for that.
-    pub is_exception: Cell<bool>,
-    /// The keys that this turn may write, each with the place of its command.
-    pub written: Vec<(usize, Bytes)>,
+    /// What it has asked for, until the command that it speaks of has come.
+    pub wish: Cell<Option<bool>>,
+    /// Of the commands that have run or may run in this turn, each with the place of its reply among those to come.
+    pub trails: Vec<(usize, Arc<Trail>)>,
 }
 
 pub struct Session {
@@ -129,7 +129,19 @@ impl Session {
 
     pub fn log_in(&mut self, login: Option<Login>) {
         self.client().set_user(login.as_ref().map_or(DEFAULT.into(), |login| login.user.name.clone()));
-        (self.login, self.authenticated) = (login, true);
+        let before = std::mem::replace(&mut self.login, login);
+        self.authenticated = true;
+        self.review_tracking(before.as_ref().map(|login| &*login.user));
+    }
+
+    /// Comes when its user was another `before`, where `None` is `default`. A client may not learn when a key changes that it
+    /// may no longer read, nor keep a stale copy of it. So it is told of all its keys now.
+    fn review_tracking(&self, before: Option<&User>) {
+        if let (Some(tracking), Some(login)) = (&self.tracking, &self.login)
+            && !before.is_some_and(|before| before.uses_keys_as(&login.user))
+        {
+            self.shared().tracker.dismiss(&tracking.stale);
+        }
     }
 
     /// Whether no change of its rights can have been answered that this gateway lacks.
@@ -144,19 +156,21 @@ impl Session {
     }
 
     /// Takes its user's rights from the gateway's copy. As in Redis, it is killed if that user is gone, or may no longer
-    /// hear one of its channels. Returns whether they may have changed.
+    /// hear one of its channels. A new login counts as a change. Returns whether they may have changed.
     pub fn follow_rights(&mut self) -> bool {
         let users = &self.store.worker.shared.users;
         let Some(login) = self.login.as_mut().filter(|login| users.has_news_for(login)) else { return false };
+        let before = login.user.clone();
         let is_there = users.update(login);
         let may_hear = |kind| {
             let mut names = self.subscription.iter().flat_map(|it| it.names(kind));
-            names.all(|name| login.user.all_selectors().any(|it| it.has_channel(name, kind == Kind::Pattern)))
+            names.all(|name| login.user.may_hear(name, kind == Kind::Pattern))
         };
         if !is_there || !Kind::ALL.into_iter().all(may_hear) {
             self.subscription = None;
             self.client().kill();
         }
+        self.review_tracking(Some(&before));
         true
     }
 
