@@ -277,6 +277,9 @@ async fn recover(
         .for_each(|call| shared.sweeps.want_until(call.deadline));
     let awaits_sweep = fault.is_drought();
     let has_quorum = matches!(fault, Fault::NoSpace { .. } | Fault::Revoked);
+    // A call that may use a later reserve than the one that has run out must not share the fate of those that may not.
+    let spent = if let Fault::NoSpace { demand, .. } = &fault { demand.tier } else { Tier::Put };
+    let lacks_room = |call: &Rc<Call>| call.grows.get() || (spent > Tier::Put && call.reserve.get() <= spent);
     if awaits_sweep {
         // A post must be withdrawn meanwhile, or its write could not be refused.
         batch
@@ -286,7 +289,7 @@ async fn recover(
         batch.retain(|call| call.is_open());
         // That wait is long, and deletes need none. So they pass, be they in the queue or in the batch.
         pass(shared, turn, || None);
-        let (growing, others): (Batch, Batch) = batch.iter().cloned().partition(|call| call.grows.get());
+        let (growing, others): (Batch, Batch) = batch.iter().cloned().partition(lacks_room);
         if !growing.is_empty() && !others.is_empty() {
             *batch = growing;
             start(shared, Turn::none(bucket), others, None);
@@ -300,7 +303,13 @@ async fn recover(
         Ok(()) => {}
         Err(error) => {
             let is_late = has_quorum && error == Error::Unavailable;
-            batch.drain(..).for_each(|call| if is_late { call.time_out() } else { call.fail(error) });
+            let is_for_some = error == Error::Full && batch.iter().any(lacks_room);
+            let may_go_on = |call: &Rc<Call>| is_for_some && !lacks_room(call) && !call.sent.get();
+            let (others, failed): (Batch, Batch) = batch.drain(..).partition(may_go_on);
+            failed.iter().for_each(|call| if is_late { call.time_out() } else { call.fail(error) });
+            if !others.is_empty() {
+                start(shared, Turn::none(bucket), others, None);
+            }
             pass(shared, turn, || None);
         }
     }
