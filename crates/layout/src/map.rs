@@ -276,6 +276,12 @@ impl Partition {
         self.sites[position] = site;
     }
 
+    /// Whether a replica may be a [blank](Membership::add_blank) one that has yet to catch up. The map does not tell that
+    /// from a trusted disk to which the replica had moved.
+    pub fn may_be_blank(&self, replica: Replica) -> bool {
+        self.sites[replica].has_moved() && self.membership.trusted().contains(replica)
+    }
+
     /// Whether a deed is from a map that `recover-map` has given up, and no later one has been followed.
     pub fn has_forgotten(&self, deed: Deed) -> bool {
         let is_later = |it: &Deed| it.position == deed.position && it.generation >= deed.generation;

@@ -53,9 +53,7 @@ fn give_up(args: Args) -> Result<ExitCode> {
             "given up: {}. The keys serve in a moment, unless `ppool status` names a disk",
             args.lost.join(", ")
         )?;
-        if emptied > 0 {
-            say!("{emptied} partitions had no replica left, and their keys are lost")?;
-        }
+        emptied.to_string().lines().try_for_each(|line| say!("{line}"))?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -42,7 +42,7 @@ pub use disks::{Trusted, doubted_disks, trust_disk};
 pub use finish_init::finish_init;
 pub use init::{Draft, init, init_drafted, init_with, prepare};
 pub use jobs::{JobKind, JobStatus};
-pub use remnants::give_up;
+pub use remnants::{Emptied, give_up};
 pub use renew::{finish_renewal, renew};
 pub use request::request;
 pub use restore::{Restored, restore};

@@ -1,9 +1,10 @@
 //! Keys that have fewer than two replicas left: saying so, and the operator's word that serves them from what there is.
 
+use std::fmt;
 use std::rc::Rc;
 
 use fabric::Host;
-use layout::{BoxId, Map};
+use layout::{BoxId, Map, Partition};
 use protocol::{BoxSet, Deadlock, Replica};
 use replica::board;
 
@@ -35,9 +36,47 @@ pub(super) fn advice(canvass: &Canvass<Glance>) -> Option<String> {
     })
 }
 
+/// The partitions that lose more than their latest writes when some boxes are given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Emptied {
+    /// They have no replica left, or only one that was still being built.
+    surely: usize,
+    /// What they have left may be the blank replicas of an earlier salvage.
+    perhaps: usize,
+}
+
+impl Emptied {
+    fn by(lost: BoxSet, map: &Map) -> Emptied {
+        let left = |it: &Partition| it.on(|box_id| !lost.contains(box_id)).without(Replica::Incoming);
+        let unfilled = map.partitions.iter().filter(|it| left(it).iter().all(|left| it.may_be_blank(left)));
+        let (surely, perhaps): (Vec<_>, Vec<_>) = unfilled.partition(|it| left(it).is_empty());
+        Emptied { surely: surely.len(), perhaps: perhaps.len() }
+    }
+}
+
+/// A line for each count that is not zero.
+impl fmt::Display for Emptied {
+    fn fmt(&self, output: &mut fmt::Formatter) -> fmt::Result {
+        let Emptied { surely, perhaps } = *self;
+        if surely > 0 {
+            writeln!(
+                output,
+                "{surely} partitions had no replica left, and their keys are lost, but for any that a rebuild had copied"
+            )?;
+        }
+        if perhaps > 0 {
+            writeln!(
+                output,
+                "{perhaps} partitions had only replicas left that may never have been filled, so their keys may be lost"
+            )?;
+        }
+        Ok(())
+    }
+}
+
 /// Gives up every replica on the `lost` boxes, also where fewer than two are then left. Returns once each partition has
-/// two again, with the number of those that had none, and so are empty now.
-pub async fn give_up(host: Rc<dyn Host>, addresses: &[String], lost: &[String]) -> Result<usize, Error> {
+/// two again.
+pub async fn give_up(host: Rc<dyn Host>, addresses: &[String], lost: &[String]) -> Result<Emptied, Error> {
     let refuse = |reason: String| Error::Refused(format!("{reason}; see `ppool status`"));
     let canvass = glance_at_all(&*host, addresses).await.0.map_err(|why| refuse(why.into()))?;
     let find = |address: &String| match canvass.map.find(address) {
@@ -51,8 +90,7 @@ pub async fn give_up(host: Rc<dyn Host>, addresses: &[String], lost: &[String]) 
         Some(box_id) => Ok(box_id),
     };
     let boxes: BoxSet = lost.iter().map(find).collect::<Result<_, _>>()?;
-    let emptied =
-        canvass.map.partitions.iter().filter(|it| it.on(|it| !boxes.contains(it)).is_empty()).count();
+    let emptied = Emptied::by(boxes, &canvass.map);
     for address in lost {
         request(host.clone(), addresses, Request::GiveUp { address: address.clone() }).await?;
     }

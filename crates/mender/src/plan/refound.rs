@@ -54,8 +54,10 @@ pub fn can_cut(
     misfits(map, box_id, level, lacking).into_iter().all(|(id, own)| {
         let partition = map.partition(id);
         let has_keys = |(replica, site): (Replica, Site)| {
-            let may_be_blank = site.has_moved() && partition.membership.trusted().contains(replica);
-            replica != own && replica != Replica::Incoming && is_in(site.box_id) && !may_be_blank
+            replica != own
+                && replica != Replica::Incoming
+                && is_in(site.box_id)
+                && !partition.may_be_blank(replica)
         };
         let others =
             ReplicaSet::of(|replica| partition.site(replica).is_some_and(|site| has_keys((replica, site))));
