@@ -356,12 +356,12 @@ pub fn check(args: CheckArgs) -> Result<ExitCode> {
     })?;
     if args.json {
         let mut object = serde_json::to_value(&report)?;
-        object["sound"] = report.is_sound().into();
+        object["sound"] = report.is_sound_and_complete().into();
         writeln!(io::stdout(), "{object}")?;
     } else {
         write_report(&mut io::stdout(), &report)?;
     }
-    Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.is_sound_and_complete() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()> {
@@ -370,6 +370,12 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
     }
     for lost in &report.lost_buckets {
         writeln!(output, "LOST {lost}")?;
+    }
+    if let count @ 1.. = report.partitions_incomplete {
+        writeln!(
+            output,
+            "{count} groups lack a copy, or have one that is catching up; take no box away, and see `ppool status`"
+        )?;
     }
     let at_least = if report.has_read_all() { "" } else { "at least " };
     if let Some(count @ 1..) = report.transaction_entries {
@@ -398,7 +404,7 @@ fn write_report(output: &mut impl Write, report: &CheckReport) -> io::Result<()>
         output,
         "{}: {keys} keys in {live}; {damaged} damaged, {disagreements} disagreements, {lagging} lagging, \
          {leaked} leaked, {} boxes unreachable, {refused} refused",
-        if report.is_sound() { "sound" } else { "NOT SOUND" },
+        if report.is_sound_and_complete() { "sound" } else { "NOT SOUND" },
         report.unreachable_boxes
     )
 }

@@ -175,8 +175,10 @@ impl Pool {
         });
     }
 
+    /// A replica that is still catching up is waited for.
     #[track_caller]
     pub fn assert_sound(&self) {
+        eventually("every key has three copies", || self.status()["is_whole"] == true);
         self.run(&["check"]);
     }
 

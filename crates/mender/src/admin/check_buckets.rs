@@ -62,6 +62,11 @@ impl Walk {
         self.partition
     }
 
+    /// Whether the partition has three active replicas now.
+    pub(super) fn has_all_replicas(&self, node: &Node) -> bool {
+        node.map().partition(self.partition).membership.active().includes(positions())
+    }
+
     /// Whether the partition has buckets that it did not have when the walk began.
     pub(super) fn is_outgrown(&self, node: &Node) -> bool {
         node.map().partition(self.partition).growth.level() != self.level
@@ -87,6 +92,7 @@ async fn walk(
         // Without a quorum no bucket can be judged. A replica that moves in is not read, and must not make it seem so.
         found.is_partial |=
             !read.includes(group.members() & positions()) || !group.is_quorum(read.with(Replica::Incoming));
+        found.lacks_a_replica |= !group.members().includes(positions());
         found.buckets_with_roots.extend(at_rest.buckets_with_roots);
         census.take_if(|it| read != positions() || it.uncounted.len() > UNCOUNTED_MAX);
         if let Some(census) = census {

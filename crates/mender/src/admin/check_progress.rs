@@ -23,7 +23,7 @@ pub struct SoundWalk {
 impl SoundWalk {
     /// `map` is from before the walk.
     pub fn of(Walk { partition, level, found, census }: &Walk, map: &Map) -> Option<SoundWalk> {
-        (!found.is_partial && found.problems.is_empty()).then(|| SoundWalk {
+        (!found.is_partial && !found.lacks_a_replica && found.problems.is_empty()).then(|| SoundWalk {
             pool: map.pool(),
             floor: map.partition(*partition).floor,
             partition: partition.0,

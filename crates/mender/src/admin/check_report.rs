@@ -37,6 +37,8 @@ pub struct CheckReport {
     pub unreachable_boxes: u32,
     /// Some buckets were checked without one of their replicas, or not at all.
     pub is_partial: bool,
+    /// Those that have fewer than three active replicas, or had fewer than three to read.
+    pub partitions_incomplete: u32,
     pub problems: Vec<String>,
     /// Damaged buckets that no repair can mend, and the first of them.
     pub lost: Option<u64>,
@@ -44,6 +46,12 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
+    /// The verdict that an operator goes by before another box is taken away.
+    pub fn is_sound_and_complete(&self) -> bool {
+        self.is_sound() && self.partitions_incomplete == 0
+    }
+
+    /// Whether the replicas that exist have no fault.
     pub fn is_sound(&self) -> bool {
         [self.damaged, self.refused, self.disagreements] == [Some(0); 3]
             && self.leaked_bytes.is_none_or(|bytes| bytes == 0)
@@ -71,6 +79,9 @@ pub struct Findings {
     pub leaked_bytes: u64,
     pub unreachable_boxes: u32,
     pub is_partial: bool,
+    /// A position had no replica, so that nothing was there to be read.
+    pub lacks_a_replica: bool,
+    pub partitions_incomplete: u32,
     /// A box has garbage that no sweep has come for.
     pub may_leak: bool,
     /// A bucket is damaged or refused, and a replica that is not active yet may bring back what it lacks.
@@ -93,6 +104,8 @@ impl Findings {
         self.leaked_bytes += other.leaked_bytes;
         self.unreachable_boxes += other.unreachable_boxes;
         self.is_partial |= other.is_partial;
+        self.lacks_a_replica |= other.lacks_a_replica;
+        self.partitions_incomplete += other.partitions_incomplete;
         self.may_leak |= other.may_leak;
         self.may_be_lost |= other.may_be_lost;
         self.lost += other.lost;
@@ -115,10 +128,11 @@ impl Findings {
             damaged: count(self.damaged, has_read_all),
             refused: count(self.refused, has_read_all),
             disagreements: count(self.disagreements, has_read_all),
-            lagging: count(self.lagging, has_read_all),
+            lagging: count(self.lagging, has_read_all && !self.lacks_a_replica),
             leaked_bytes: count(self.leaked_bytes, has_all_boxes && !self.may_leak),
             unreachable_boxes: self.unreachable_boxes,
             is_partial: self.is_partial,
+            partitions_incomplete: self.partitions_incomplete,
             problems: self.problems,
             lost: count(self.lost, has_read_all && !self.may_be_lost),
             lost_buckets: self.lost_buckets,
