@@ -157,7 +157,8 @@ fn status_as_json(
     object["buckets_compared"] = comparison.buckets_compared.into();
     object["buckets_behind"] = comparison.known_behind().into();
     object["buckets_lost"] = comparison.buckets_lost.into();
-    object["healthy"] = (status.healthy && comparison.buckets_lost == 0).into();
+    object["healthy"] =
+        (status.healthy && !status.shares_racks_needlessly() && comparison.buckets_lost == 0).into();
     object["no_election"] = deadlock.into();
     object["doubted_disks"] = doubts.into();
     for (index, entry) in status.boxes.iter().enumerate() {
@@ -186,6 +187,11 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
             output,
             "FRAGILE   every key has three copies, but {} in {partitions} lack the witnesses to outlast a box or a rack; switch none off",
             status.partitions_fragile
+        )?;
+    } else if status.healthy && status.shares_racks_needlessly() {
+        writeln!(
+            output,
+            "RACKS     every key has three copies, but some would not outlast their rack; switch no rack off"
         )?;
     } else if status.healthy && !is_finished {
         writeln!(

@@ -1,5 +1,6 @@
 //! The state of a pool, as its boxes show it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::rc::Rc;
 
@@ -71,6 +72,17 @@ pub struct Status {
     pub slow_boxes: Vec<SlowBox>,
     pub boxes: Vec<BoxStatus>,
     pub witness_boxes: Vec<WitnessStatus>,
+}
+
+impl Status {
+    /// Whether the loss of one rack would close some keys, though the pool has the three racks that it takes to outlast that.
+    pub fn shares_racks_needlessly(&self) -> bool {
+        let staying = self.boxes.iter().filter(|it| !it.draining);
+        // A box without a rack is one of its own.
+        let racks =
+            BTreeSet::from_iter(staying.map(|it| (&it.rack, it.rack.is_empty().then_some(&it.address))));
+        self.partitions_sharing_a_rack > 0 && racks.len() >= 3
+    }
 }
 
 /// A box that only keeps notes of other boxes' rollback counters.
@@ -189,10 +201,17 @@ pub async fn status(host: Rc<dyn Host>, addresses: &[String]) -> Result<Status, 
     let answering = boxes.iter().filter(|it| matches!(it.state, BoxState::Up | BoxState::Restarted));
     let answering = Vec::from_iter(answering.map(|it| &*it.address));
     let (clocks, slow_boxes) = futures::join!(super::clocks::look(&*host, &open), slow_boxes(&*host, &open));
+    let catalog_failure = super::catalog::catalog_failure(&*host, &answering).await;
+    let mut jobs =
+        jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await;
+    if boxes.iter().any(|it| it.is_cut_off) {
+        // What is left may have to wait for the link, whatever the rate has been.
+        jobs.iter_mut().for_each(|job| job.seconds_left = None);
+    }
     Ok(Status {
         slow_boxes,
-        catalog_failure: super::catalog::catalog_failure(&*host, &answering).await,
-        jobs: jobs(&*host, &map, &open, to_begin.max((leaving as usize).saturating_sub(moving + 1))).await,
+        catalog_failure,
+        jobs,
         clock_dispute: clocks.dispute,
         clock_machines: clocks.machines,
         pace_bytes_per_s: map.mending.bytes_per_s,
