@@ -36,7 +36,7 @@ pub use check_report::CheckReport;
 pub(crate) use common::visit;
 pub use common::{Error, greeting_if_empty, require_empty};
 pub(crate) use compare::compare_on;
-pub use compare::{Comparison, compare};
+pub use compare::{BoxLag, Comparison, compare, lag_of};
 pub use deadlock::{deadlock, recover_map};
 pub use disks::{Trusted, doubted_disks, trust_disk};
 pub use finish_init::finish_init;
