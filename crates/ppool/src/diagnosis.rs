@@ -28,7 +28,7 @@ impl fmt::Display for Trouble {
             Some(rejection) => write!(output, "{rejection}"),
             None => write!(
                 output,
-                "{address} runs, but does not serve yet; a mender must let it in, so start one, or read its log"
+                "{address} runs, but does not serve yet; a mender must let it in. If that takes over some seconds, see that one runs, and read its log"
             ),
         }
     }
@@ -50,27 +50,44 @@ pub async fn explain(error: Error, host: &Rc<dyn Host>, addresses: &[String]) ->
     if error.is::<std::io::Error>() || matches!(error.downcast_ref(), Some(client::Error::Invalid(_))) {
         return error;
     }
-    let (summary, troubles) = match admin::status(host.clone(), addresses).await {
-        Ok(Status { catalog_failure: Some(failure), is_whole: false, .. }) => {
-            return anyhow!("{error:#}\n{failure}");
+    let (summary, troubles, failure) = match admin::status(host.clone(), addresses).await {
+        Ok(status) => {
+            let troubles = troubles(host, &status).await;
+            (format!("{error:#}"), troubles, status.catalog_failure.filter(|_| !status.is_whole))
         }
-        Ok(status) => (format!("{error:#}"), troubles(host, &status).await),
         Err(_) => {
             let troubles = join_all(addresses.iter().map(|address| examine(host, address))).await;
-            let answering = troubles.iter().filter(|it| it.error.is_none()).map(|it| &*it.address);
-            if let Some(failure) = admin::catalog_failure(&**host, &Vec::from_iter(answering)).await {
-                return anyhow!("{error:#}\nno box serves\n{failure}");
-            }
-            (format!("{error:#}\nno box serves{}", general_advice(&troubles)), troubles)
+            let failure = catalog_failure_behind(host, &troubles).await;
+            (format!("{error:#}\nno box serves{}", general_advice(&troubles)), troubles, failure)
         }
     };
     let lines = troubles.iter().map(|trouble| format!("\n  {trouble}"));
     let mut lines = String::from_iter(lines);
-    lines.extend(admin::doubted_disks(&**host, addresses).await.iter().map(|doubt| format!("\n{doubt}")));
+    let doubts = doubts(host, addresses, failure.is_some()).await;
+    lines.extend(failure.iter().chain(&doubts).map(|advice| format!("\n{advice}")));
     let is_untold = !troubles.is_empty() && !summary.contains("no mender can be elected");
     match if is_untold { admin::deadlock(host.clone(), addresses).await } else { None } {
         Some(deadlock) => anyhow!("{summary}{lines}\n{deadlock}"),
         None => anyhow!("{summary}{lines}"),
+    }
+}
+
+/// Why a mender cannot use its catalog, for a pool that shows no map.
+pub async fn catalog_failure(host: &Rc<dyn Host>, addresses: &[String]) -> Option<String> {
+    catalog_failure_behind(host, &join_all(addresses.iter().map(|address| examine(host, address))).await)
+        .await
+}
+
+async fn catalog_failure_behind(host: &Rc<dyn Host>, troubles: &[Trouble]) -> Option<String> {
+    let answering = troubles.iter().filter(|it| it.error.is_none()).map(|it| &*it.address);
+    admin::catalog_failure(&**host, &Vec::from_iter(answering)).await
+}
+
+/// The disks that keep keys waiting. A catalog that fails explains a box that is only closed, and no more.
+pub async fn doubts(host: &Rc<dyn Host>, addresses: &[String], does_catalog_fail: bool) -> Vec<String> {
+    match does_catalog_fail {
+        true => admin::doubted_disks_under_a_mender(&**host, addresses).await,
+        false => admin::doubted_disks(&**host, addresses).await,
     }
 }
 

@@ -83,10 +83,8 @@ fn show_status(args: StatusArgs) -> Result<()> {
                 Err(_) => Vec::new(),
             };
             // The plain form of an error gets its advice from `diagnosis::explain`.
-            // While a catalog fails, that explains a closed box, and nothing must be given up for it.
-            let wants_advice = status.as_ref().map_or(args.json, |it| {
-                (!troubles.is_empty() || it.partitions_down > 0) && it.catalog_failure.is_none()
-            });
+            let wants_advice =
+                status.as_ref().map_or(args.json, |it| !troubles.is_empty() || it.partitions_down > 0);
             let deadlock = if wants_advice { admin::deadlock(host.clone(), addresses).await } else { None };
             let buckets_max =
                 if args.watch { BUCKETS_COMPARED_WHILE_WATCHING_MAX } else { BUCKETS_COMPARED_MAX };
@@ -94,8 +92,15 @@ fn show_status(args: StatusArgs) -> Result<()> {
                 Ok(status) if status.is_whole => admin::compare(host.clone(), addresses, buckets_max).await,
                 _ => Comparison::default(),
             };
-            let doubts =
-                if wants_advice { admin::doubted_disks(&*host, addresses).await } else { Vec::new() };
+            let catalog_failure = match &status {
+                Ok(status) => status.catalog_failure.clone(),
+                Err(_) if args.json => diagnosis::catalog_failure(&host, addresses).await,
+                Err(_) => None,
+            };
+            let doubts = match wants_advice {
+                true => diagnosis::doubts(&host, addresses, catalog_failure.is_some()).await,
+                false => Vec::new(),
+            };
             if is_on_screen {
                 write!(output, "{CLEAR_SCREEN}")?;
             }
@@ -115,6 +120,7 @@ fn show_status(args: StatusArgs) -> Result<()> {
                     let object = serde_json::json!({
                         "healthy": false,
                         "error": error.to_string(),
+                        "catalog_failure": catalog_failure,
                         "no_election": deadlock,
                         "doubted_disks": doubts,
                     });
@@ -185,7 +191,7 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     } else if status.is_whole && status.partitions_fragile > 0 {
         writeln!(
             output,
-            "FRAGILE   every key has three copies, but {} in {partitions} lack the witnesses to outlast a box or a rack; switch none off",
+            "FRAGILE   every key has three copies, but {} of {partitions} groups lack the witnesses to outlast a box or a rack; switch none off",
             status.partitions_fragile
         )?;
     } else if status.healthy && status.shares_racks_needlessly() {
@@ -211,10 +217,13 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     } else if *partitions_down > 0 {
         writeln!(
             output,
-            "DOWN      {partitions_down} in {partitions} keys cannot be used: two of their three boxes are out, or one and the witnesses of another"
+            "DOWN      the keys of {partitions_down} of {partitions} groups cannot be used: two of their three boxes are out, or one and the witnesses of another"
         )?;
     } else {
-        writeln!(output, "AT RISK   {partitions_at_risk} in {partitions} keys have only two copies")?;
+        writeln!(
+            output,
+            "AT RISK   the keys of {partitions_at_risk} of {partitions} groups have only two copies"
+        )?;
     }
     let replicas = 3 * partitions;
     writeln!(
@@ -224,13 +233,13 @@ fn write_status(output: &mut impl Write, status: &Status, comparison: Comparison
     if let sharing @ 1.. = status.partitions_sharing_a_rack {
         writeln!(
             output,
-            "RACKS     {sharing} in {partitions} keys have two or three copies in one rack; they move apart once three racks have room"
+            "RACKS     {sharing} of {partitions} groups have two or three copies in one rack; they move apart once three racks have room"
         )?;
     }
     for admin::BoxStatus { address, .. } in status.boxes.iter().filter(|entry| entry.is_cut_off) {
         writeln!(
             output,
-            "CUT       {address} serves, but the mender does not reach it; mend the link. Until then a meta that reaches it copies what it misses"
+            "CUT       {address} serves, but the mender does not reach it; mend the link. Until then it gets what it misses only if some meta reaches it"
         )?;
     }
     if status.lacks_witnesses {

@@ -21,16 +21,27 @@ fn found(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<&Identity> {
     canvass.members.iter().find(|it| it.0 == box_id).map(|it| it.2.identity())
 }
 
-/// Whether some partition would serve if the box's disk counted as one of two, and does not serve as it is.
-fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId) -> bool {
+/// Which boxes count as serving.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Serving {
+    Now,
+    /// Also those with a good disk that only wait to be let in.
+    UnderAMender,
+}
+
+/// Whether some partition would serve if the box's disk counted as one of two, and does not serve without it.
+fn is_needed(canvass: &Canvass<Glance>, box_id: BoxId, serving: Serving) -> bool {
     let map = &canvass.map;
     let is = |box_id, wanted: &dyn Fn(&Identity, &layout::Member) -> bool| {
         found(canvass, box_id).zip(map.member(box_id)).is_some_and(|(found, member)| wanted(found, member))
     };
     let serves = |box_id| {
         is(box_id, &|found, member| {
-            found.shown.is_open()
-                && member.admits(found.greeting.boot)
+            let is_in = found.shown.is_open() && member.admits(found.greeting.boot);
+            (is_in
+                || (serving == Serving::UnderAMender
+                    && objection(canvass, box_id).is_none()
+                    && canvass.has_data(box_id)))
                 && Disk::judge(found.found()).is_believed()
         })
     };
@@ -81,6 +92,15 @@ fn objection(canvass: &Canvass<Glance>, box_id: BoxId) -> Option<(String, &'stat
 
 /// What to tell an operator of each disk that keeps some keys waiting.
 pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) -> Vec<String> {
+    doubts(host, addresses, Serving::Now).await
+}
+
+/// Only those that would still do so if a mender led. Nothing must be given up for want of a mender.
+pub async fn doubted_disks_under_a_mender(host: &(dyn Host + 'static), addresses: &[String]) -> Vec<String> {
+    doubts(host, addresses, Serving::UnderAMender).await
+}
+
+async fn doubts(host: &(dyn Host + 'static), addresses: &[String], serving: Serving) -> Vec<String> {
     let Ok(canvass) = glance_at_all(host, addresses).await.0 else { return Vec::new() };
     let labelled =
         canvass.members.iter().filter(|it| it.2.identity().label.is_ok() && canvass.has_data(it.0));
@@ -91,7 +111,7 @@ pub async fn doubted_disks(host: &(dyn Host + 'static), addresses: &[String]) ->
     let advice = |(box_id, _, glance): &(BoxId, Disk, Glance)| {
         let (objection, awaited) = objection(&canvass, *box_id)?;
         let address = glance.address();
-        if !is_needed(&canvass, *box_id) {
+        if !is_needed(&canvass, *box_id, serving) {
             return holds_up_election(&canvass, *box_id).then(|| format!(
                 "{address} {objection}. No mender can be elected without its vote. Unless the other boxes get their \
                  disks back, run `ppool trust-disk {address} --accept-loss`."
@@ -128,7 +148,7 @@ pub async fn trust_disk(host: Rc<dyn Host>, addresses: &[String], address: &str)
     // A third box may look well from here, and be of no use to the mender.
     let is_in_doubt =
         canvass.map.doubts_since_recovery(box_id) || examined.examined.verdict == Verdict::Unknown;
-    if !is_in_doubt && !is_needed(&canvass, box_id) {
+    if !is_in_doubt && !is_needed(&canvass, box_id, Serving::Now) {
         return Err(refuse("no key waits because of that disk"));
     }
     let plead = async {

@@ -38,7 +38,7 @@ pub use common::{Error, greeting_if_empty, require_empty};
 pub(crate) use compare::compare_on;
 pub use compare::{BoxLag, Comparison, compare, lag_of};
 pub use deadlock::{deadlock, recover_map};
-pub use disks::{Trusted, doubted_disks, trust_disk};
+pub use disks::{Trusted, doubted_disks, doubted_disks_under_a_mender, trust_disk};
 pub use finish_init::finish_init;
 pub use init::{Draft, init, init_drafted, init_with, prepare};
 pub use jobs::{JobKind, JobStatus};
