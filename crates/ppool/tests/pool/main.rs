@@ -48,5 +48,6 @@ mod up;
 mod upgrade;
 mod upgrade_of_format_6;
 mod upgrade_of_machines;
+mod verdicts;
 mod watching;
 mod witnesses;
