@@ -517,7 +517,7 @@ pub fn find(name: &[u8]) -> Option<&'static Command> {
 }
 
 /// The name of the command at a [`Label`]'s place in the table.
-fn name_at(place: u8) -> Option<&'static str> {
+pub fn name_at(place: u8) -> Option<&'static str> {
     Some(COMMANDS.get(usize::from(place))?.name)
 }
 
@@ -829,6 +829,10 @@ pub fn apply_all(requests: &[Request], draft: &mut Draft) -> Result<Vec<Reply>, 
             return Err(if fails_all { reply } else { Reply::TOO_LARGE });
         }
         replies.push(reply);
+    }
+    // A long reply is made while it is sent. By then the writes could not be taken back, which may have removed what it shows.
+    if needs_of(requests).access == Access::Write && !draft.is_void() {
+        replies.iter().try_for_each(Reply::rehearse).inspect_err(|_| draft.discard_changes())?;
     }
     Ok(replies)
 }
