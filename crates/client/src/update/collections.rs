@@ -23,6 +23,20 @@ const TOO_MUCH_CHANGE: Error = Error::Invalid(
 );
 const SHARED_NODES: Error = Error::Invalid("a large collection cannot be stored under a second key");
 
+/// How an error of a typed call ends the work on its collection.
+pub fn stop(error: types::Error) -> Stop<Error> {
+    Stop::Own(match error {
+        types::Error::Tree(error) => return Stop::Tree(error),
+        types::Error::WrongType => WRONG_KIND,
+        types::Error::NotANumber => Error::Invalid("a score must be a number"),
+        types::Error::Spent => {
+            Error::Invalid("one call may read 64 MiB of a collection; ask for less at a time")
+        }
+        types::Error::NoGroup => Error::Invalid("the stream has no such group"),
+        types::Error::Limit(text) | types::Error::Refused(text) => Error::Invalid(text),
+    })
+}
+
 /// What a run leaves for its call to do.
 pub enum Sequel {
     /// The run has changed nothing, and counts for nothing. The update is a copy of what it began with.
@@ -63,11 +77,6 @@ impl Update {
             self.put_collection(key, collection, expires_at_ms);
         }
         Ok(output)
-    }
-
-    /// Whoever comes to rely on it must say so, as by [`Update::pool_time`].
-    pub(crate) fn unchecked_time(&self) -> replica::PoolTime {
-        self.now
     }
 
     /// Lends `work` a clock that tells [`Update::start_ms`], and costs nothing unless it is asked.
@@ -176,7 +185,7 @@ impl Update {
     }
 
     /// `None` also if the value is damaged, or has not been fetched.
-    fn readable_collection(&self, key: &[u8]) -> Option<Rc<Collection>> {
+    pub(super) fn readable_collection(&self, key: &[u8]) -> Option<Rc<Collection>> {
         let first = self.entry(key).filter(|entry| entry.kind == ValueKind::COLLECTION)?;
         self.of(key).blobs.iter().find(|(held, _)| held.same_blob(first))?;
         self.collection(key).ok()?
@@ -283,7 +292,7 @@ impl Update {
                 }
                 _ => {}
             }
-            if has_moved || new.stamp.is_some() {
+            if has_moved || (new.stamp.is_some() && !desk.keeps_contents.get()) {
                 let Collection { root, moves, stamp, .. } = Rc::make_mut(&mut new);
                 (*moves, *stamp) = (*moves + u64::from(has_moved), None);
                 // Its server would look for it at the old key.
