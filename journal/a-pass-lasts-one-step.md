@@ -47,6 +47,8 @@ A counter for each lease, which nobody else raises, would end it too.
 The model found a second race, which a tick prevents as well. A writer has the primary's note choose its state, copies that to the second follower, and dies before it has secured anything. The primary goes back with its memory, and passes.
 Another writer then gets the same rank acknowledged on the first follower, and a get believes the second. The cure is to secure the primary between the choice and the copy, and both boxes between a view's promises and its first state.
 That is two more round trips than the check, for a third of the writes beside a dead box, and it would still leave the first race. So it waits for counters that secure in one.
+That cure was later tried in the model, by a securing in place of each late check, and it is not enough. The primary can go back between the choice and its securing, which then succeeds, and the search finds the same stale read within 75,000 worlds.
+The choice would have to be read again after the securing, for one more round trip.
 
 ## What the quicker checks broke
 

@@ -181,6 +181,7 @@ fn a_woken_box_of_a_bare_pool_answers_no_call_while_the_third_is_only_late() {
             pool.with_role(Role::Server).iter().filter(|it| it.id != reader.id).for_each(|it| pool.kill(it));
             // The reader's connections outlive this.
             old.medium.replace(crate::machine::Medium::new(image));
+            wipe_note_copies(old);
             pool.auditor.one_lost.set(true);
             story.tell(&[Stall(THIRD, 100)]).await?;
             get(pool, &reader, 0).await;
