@@ -7,6 +7,6 @@
 **Fix.** `Reply::Refused` has a cause, which becomes a word only when it is printed. No value of Lua converts to it, and it keeps its cause in a helper process and in a backlog.
 The gateway's limits have that type too, which replaces the list of texts that fail a whole transaction.
 
-**Cost.** `ppool_gateway_errors` counts a script's `UNAVAILABLE`, `UNKNOWN`, `OOM` or `CORRUPT` as `other`.
+**Cost.** `ppool_gateway_errors_total` counts a script's `UNAVAILABLE`, `UNKNOWN`, `OOM` or `CORRUPT` as `other`.
 
 **Test.** `a_scripts_error_is_not_taken_for_a_refusal`.

@@ -19,8 +19,9 @@ fn a_scripts_error_is_not_taken_for_a_refusal() {
     play(async |scene, _| {
         begin_outage(&scene).await;
         let script = "EVAL \"redis.call('INCR',KEYS[1]) return {err='UNAVAILABLE sold out'}\" 1 near";
-        let words = scene.dial().first_words(&format!("{REDIS_PY}, {script}, GET near")).await;
-        assert_eq!(words, "+OK -UNAVAILABLE 1");
+        let mut client = scene.dial();
+        assert_eq!(client.first_words(&format!("{REDIS_PY}, {script}")).await, "+OK -UNAVAILABLE");
+        assert_eq!(client.first_words("GET near").await, "1");
         Ok(())
     });
 }
