@@ -9,4 +9,4 @@
 **Not done.** A search still keeps the keys that it no longer needs. A run that is stopped for its time has not used all that it will, and would drop those too.
 A writer that takes no turns can still starve a search, as a plain `SET` does a `SORT ... GET`.
 
-**Test.** `clients_of_a_script_that_numbers_its_keys_are_all_served`.
+**Test.** `clients_whose_commands_name_a_key_after_a_counter_are_all_served`.

@@ -63,21 +63,26 @@ fn a_waiter_is_served_behind_one_whose_other_key_is_out() {
     }
 }
 
+/// Each call moves a cursor on, which names the key that the next will need. A script would do, but its time is real.
 #[test]
-fn clients_of_a_script_that_numbers_its_keys_are_all_served() {
-    const SCRIPT: &str = "EVAL \"local id = redis.call('INCR', KEYS[1]) redis.call('DEL', 'order:' .. id) return id\" 1 orders";
+fn clients_whose_commands_name_a_key_after_a_counter_are_all_served() {
+    const RING: usize = 200;
+    const STEP: &str = "SORT cursor BY nosort GET next:* STORE cursor";
     calm::play(async |scene: Scene| {
+        let mut setup = vec!["CLIENT PATIENT ON".to_owned(), "RPUSH cursor 0".into()];
+        setup.extend((0..RING).map(|place| format!("SET next:{place} {}", (place + 1) % RING)));
+        assert!(scene.dial().pipeline(&setup).await.iter().all(|reply| !reply.starts_with('-')));
         let until = scene.pool.world.now() + 3 * calm::TIMEOUT;
-        let buy = async |mut client: super::Client| {
+        let step = async |mut client: super::Client| {
             let mut count = 0;
             while scene.pool.world.now() < until {
-                let reply = client.pipeline(&[SCRIPT.into()]).await.remove(0);
+                let reply = client.pipeline(&[STEP.into()]).await.remove(0);
                 assert!(reply.starts_with(':'), "{reply}");
                 count += 1;
             }
             count
         };
-        let counts = join_all([scene.dial(), scene.dial()].map(buy)).await;
+        let counts = join_all([scene.dial(), scene.dial()].map(step)).await;
         (counts[0].min(counts[1]) * 2 > counts[0].max(counts[1])).then_some(()).ok_or(format!("{counts:?}"))
     });
 }
