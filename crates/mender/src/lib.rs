@@ -201,7 +201,7 @@ impl Mender {
             membership::requests::run(leader).boxed_local(),
             repair::stand_in::run(leader).boxed_local(),
             repair::stand_in::look_ahead(leader).boxed_local(),
-            repair::tethers::record(leader, kit).boxed_local(),
+            worker::tethers::record(leader, kit).boxed_local(),
             growth::crumbs::run(leader).boxed_local(),
             worker::scrub::mend_reported(leader, kit).boxed_local(),
         ];

@@ -3,5 +3,4 @@
 pub(crate) mod outliers;
 pub(crate) mod salvage;
 pub(crate) mod stand_in;
-pub(crate) mod tethers;
 pub(crate) mod wreck;

@@ -17,7 +17,7 @@ pub struct Kit<'a> {
     pub counts: &'a Counts,
     /// Whether this is the leader's thread.
     pub leads: &'a dyn Fn() -> bool,
-    /// The timeline in which this thread has [tied all tethers](crate::repair::tethers).
+    /// The timeline in which this thread has [tied all tethers](crate::worker::tethers).
     pub tied_in: &'a Cell<Option<Timeline>>,
 }
 

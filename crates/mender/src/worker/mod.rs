@@ -11,6 +11,7 @@ pub(crate) mod kit;
 pub(crate) mod patrol;
 pub(crate) mod reap;
 pub(crate) mod scrub;
+pub(crate) mod tethers;
 pub(crate) mod window;
 
 use std::cell::{Cell, RefCell};

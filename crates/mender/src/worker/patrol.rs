@@ -18,10 +18,10 @@ use layout::{Bucket, Finding, PatrolWord, Scratch, WorkBoard};
 use replica::{Lease, Node, Signal};
 
 use crate::config::Counts;
-use crate::repair::tethers;
 use crate::worker::cap::{Debt, is_capped};
 use crate::worker::kit::Kit;
 use crate::worker::scrub::Depth;
+use crate::worker::tethers;
 use crate::worker::{reap, scrub};
 
 #[derive(Clone, Copy)]
