@@ -177,7 +177,7 @@ fn a_woken_box_of_a_bare_pool_answers_no_call_while_the_third_is_only_late() {
             story.tell(&[Wait(500), CutFromWriter(LAGGING, 60_000), Wait(2000)]).await?;
             kill_all(pool, Role::Meta);
             let image = image_of(old);
-            story.tell(&[Put, Lags]).await?;
+            story.tell(&[Put, Wait(1), Lags]).await?;
             pool.with_role(Role::Server).iter().filter(|it| it.id != reader.id).for_each(|it| pool.kill(it));
             // The reader's connections outlive this.
             old.medium.replace(crate::machine::Medium::new(image));
