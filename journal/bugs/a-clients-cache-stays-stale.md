@@ -20,8 +20,11 @@ A client was also still told of changes to a key that had been taken from its us
 - `Pipeline::push`, which sees every command, ends an exemption.
 - A change of the connection's rights tells it of all its keys at once. To hold back the words for forbidden keys instead would have left its cache stale.
 
+An independent test of this fix found two faults in it. A key that a script read without naming it was missed if a neighbour or a `WATCH` had named it, for then no search found it. The draft now notes such keys, and they are told of with the reply.
+And each turn read the stamps of all scripts that waited, so with two boxes out, 80 of 100 scripts on sound keys were refused for a later one's. A turn now stops before the first script that it cannot run.
+
 A write that happens to change nothing, such as a `SETNX` that loses, is not tracked. Valkey does not track it either, and each write would need a read before it.
 
 **Cost.** Only for connections that track: an allocation for each command, and a read for each key of a script that no client of the gateway tracks yet. After a script that has written, or has gone to the slow lane, the client is told of all its keys.
 
-**Tests.** `whatever_a_script_has_read_is_tracked`, and the five of the simulator's `gateway::tracking`, which catch four planted bugs.
+**Tests.** `whatever_a_script_has_read_is_tracked`, and the seven of the simulator's `gateway::tracking`, which catch four planted bugs.

@@ -768,6 +768,13 @@ impl Request {
 
     /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
+        match self.trail.as_deref().filter(|_| self.may_use_other_keys()) {
+            Some(trail) => tracking::follow_keys(trail, draft, |draft| self.run_on(draft)),
+            None => self.run_on(draft),
+        }
+    }
+
+    fn run_on(&self, draft: &mut Draft) -> Reply {
         let (run, writes) = match self.command.action {
             Action::Keyed { run, writes, .. } => (run, writes),
             Action::Publish => (Run::Function(pubsub::publish_on_commit), false),

@@ -119,6 +119,15 @@ pub fn observe(trail: Option<&Trail>, draft: &mut Draft, run: impl FnOnce(&mut D
     answer
 }
 
+/// Runs a command that may use keys which it does not name. A neighbour or a watch may have named them, so that no search has
+/// found them. They then have no stamp, and are told of with the reply.
+pub fn follow_keys(trail: &Trail, draft: &mut Draft, run: impl FnOnce(&mut Draft) -> Reply) -> Reply {
+    let (reply, keys) = draft.noting_keys(run);
+    let mut known = trail.keys();
+    keys.into_iter().for_each(|key| _ = known.entry(key).or_default());
+    reply
+}
+
 /// Comes before a turn. Each request that it may run comes with the place of the command that would run it. The command at
 /// some places `has_run` already, and keeps the stamps from before that.
 pub async fn prepare<'a>(

@@ -500,11 +500,25 @@ impl Pipeline {
             };
             tracking::prepare(session, queued.iter().map(|request| (0, request)), |_| false).await;
         } else {
-            let requests = self.waiting.iter().enumerate();
+            let requests = self.waiting.iter().take(self.reach()).enumerate();
             let requests = requests.filter_map(|(place, it)| Some((place, it.request.as_ref().ok()?)));
             let has_run = |place: usize| place < self.begun_count && self.waiting[place].request.is_err();
             tracking::prepare(session, requests, has_run).await;
         }
+    }
+
+    /// No turn runs more of the first commands. One that may use other keys shares a turn only with its neighbours on one tag.
+    /// To read the keys of those behind would hold the turn up, for its whole time if their boxes are out.
+    fn reach(&self) -> usize {
+        fn first_tag(waiting: &Waiting) -> Option<&[u8]> {
+            waiting.request.as_ref().ok()?.keys().next().map(|key| client::tag(key))
+        }
+        let goes_far = |it: &Waiting| it.request.as_ref().is_ok_and(Request::may_use_other_keys);
+        let tag = first_tag(&self.waiting[0]);
+        let on_tag =
+            1 + self.waiting.iter().skip(1).take_while(|it| tag.is_some() && first_tag(it) == tag).count();
+        let others = self.waiting.iter().skip(on_tag).take_while(|it| !goes_far(it)).count();
+        if goes_far(&self.waiting[0]) { on_tag } else { on_tag + others }
     }
 
     pub fn finish(&mut self, reply: Reply) -> Done {

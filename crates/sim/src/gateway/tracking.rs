@@ -1,10 +1,13 @@
 //! A client that caches what it has read is told of each change after the reply that it has cached.
 
+use std::collections::BTreeSet;
+
 use gateway::Order;
 
 use super::backlogs::{play, play_with};
 use super::replies::with_room_for_large_values;
 use super::{Client, Scene};
+use crate::anatomy::MapFacts;
 use crate::recipe::ms;
 
 async fn tracking(scene: &Scene, options: &str) -> Result<Client, String> {
@@ -112,6 +115,47 @@ fn a_read_is_tracked_also_if_its_command_could_have_written() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_key_that_a_pattern_leads_to_is_told_of_though_a_watch_has_named_it() {
+    play(async |scene: Scene, mut writer| {
+        writer.expect("RPUSH list 1 => :1 \n SET weight1 8 => +OK").await?;
+        let mut reader = tracking(&scene, "").await?;
+        reader.expect("WATCH weight1 => +OK \n MULTI => +OK").await?;
+        reader.expect("SORT_RO list BY nosort GET weight* => +QUEUED \n EXEC => *1 *1 $1 8").await?;
+        writer.expect("SET weight1 9 => +OK").await?;
+        require_stale(&scene, &mut reader, &["weight1"]).await
+    });
+}
+
+#[test]
+fn a_command_is_served_though_a_later_one_that_is_tracked_waits_for_its_boxes() {
+    play_with(
+        |recipe| crate::scenarios::make_roomy(recipe, 6, 8),
+        async |scene: Scene, _| {
+            let (pool, mut reader) = (&scene.pool, tracking(&scene, "").await?);
+            let map = pool.map().ok_or("no box shows a map")?;
+            let boxes_of = |key: &str| {
+                let replicas = map.replicas(map.locate(key.as_bytes()).0.partition);
+                BTreeSet::from_iter(replicas.map(|it| it.address.to_string()))
+            };
+            let mut keys = (0..100).map(|number| format!("key{number}"));
+            let far = keys.find(|key| (&boxes_of(key) & &boxes_of("near")).len() < 2);
+            let far = far.ok_or_else(|| crate::scenarios::not_set("no key is far"))?;
+            pool.world.sleep(ms(2000)).await;
+            let gateway = scene.threads.borrow()[0].process.clone();
+            for model in pool.network.boxes.iter().filter(|it| !boxes_of("near").contains(&it.address)) {
+                pool.network.cut(Some(gateway.clone()), Some(model.process()), pool.world.now() + ms(9000));
+            }
+            // The script is unknown, and is told so only once its key has been read.
+            let sent_at = pool.world.now();
+            reader.send(&format!("EVALSHA unknown 1 near\r\nEVALSHA unknown 1 {far}\r\n")).await?;
+            let (reply, took) = (reader.whole_reply().await?, pool.world.now() - sent_at);
+            let is_served = reply.starts_with("-NOSCRIPT") && took < ms(1500);
+            is_served.then_some(()).ok_or(format!("after {took:?} the first got {reply}"))
+        },
+    );
 }
 
 /// Its cache must not stay stale, and it may not learn when the key changes.
