@@ -22,8 +22,8 @@ use super::state::End;
 use super::{BEAT, Mesh};
 
 const STRANGERS: StrangerBudget = StrangerBudget { connections: 256, time: Duration::from_secs(10) };
-/// However short the deadline of commands is, a link may be silent for this long.
-const SILENCE_MIN: Duration = Duration::from_secs(1);
+/// A link may be silent for this long. Its pulses keep a follower sure, so they follow no gateway's own timeout.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 const WARNING_PAUSE: Duration = Duration::from_secs(30);
 
 /// Where a connection that claims to be another gateway's comes in, on any thread.
@@ -109,10 +109,6 @@ async fn address_towards(boxes: &[String]) -> Option<IpAddr> {
     found
 }
 
-fn silence_max(mesh: &Mesh) -> Duration {
-    SILENCE_MIN.max(mesh.timeout / 2)
-}
-
 async fn keep_dialling(mesh: Arc<Mesh>, port: Arc<Port>) {
     let may_warn_at = Rc::new(std::cell::Cell::new(Instant::now()));
     loop {
@@ -142,7 +138,7 @@ async fn keep_dialling(mesh: Arc<Mesh>, port: Arc<Port>) {
 
 async fn dial(mesh: &Mesh, port: &Port, id: u64, addresses: &[String]) -> io::Result<Connection> {
     let attempts = addresses.iter().map(|address| Box::pin(port.peering.connect(address, id)));
-    Ok(timeout(silence_max(mesh), futures::future::select_ok(attempts)).await??.0)
+    Ok(timeout(SILENCE_MAX.max(mesh.timeout / 2), futures::future::select_ok(attempts)).await??.0)
 }
 
 /// Carries notes both ways until the link breaks.
@@ -165,7 +161,7 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
     };
     let watch = async {
         while mesh.state().tick(end) {
-            sleep(silence_max(mesh) / SILENT_TICKS_MAX).await;
+            sleep(SILENCE_MAX / SILENT_TICKS_MAX).await;
         }
         Err(io::ErrorKind::TimedOut.into())
     };

@@ -56,8 +56,10 @@ use crate::pubsub::waiters::Waiters;
 use crate::resp::reply::Reply;
 
 const BEAT: Duration = Roster::<Contact>::BEAT;
-/// A dead gateway's card is gone in fewer.
-const PATIENCE_BEATS_MIN: u32 = 9;
+/// For so many beats a link may be missing. A dead gateway's card is gone in fewer. A follower counts on its sources'
+/// patience, so it is the same for all gateways, whatever their timeouts.
+const PATIENCE_BEATS: u32 = 9;
+const PATIENCE: Duration = BEAT.saturating_mul(PATIENCE_BEATS);
 /// The others take a gateway for dead only after a longer time without a beat.
 const BEAT_GAP_MAX: Duration = BEAT.saturating_mul(4);
 
@@ -81,7 +83,6 @@ pub struct Mesh {
     sure_until: Mutex<Time>,
     /// The deadline of a command.
     timeout: Duration,
-    patience: Duration,
     /// These two are the state's, and spare writers its lock.
     awaited_elsewhere: Arc<KeyFilter>,
     events: AtomicU16,
@@ -93,8 +94,8 @@ pub struct Mesh {
 impl Mesh {
     /// Subscriptions may take `memory_bytes`, and so may the messages that subscribers have not taken.
     pub fn new(id: u64, memory_bytes: usize, timeout: Duration, events: Events) -> Arc<Mesh> {
-        let patience_beats = ((timeout / 2).div_duration_f32(BEAT) as u32).max(PATIENCE_BEATS_MIN);
-        let mut state = State::new(id, memory_bytes, patience_beats);
+        let doubt_beats_max = ((timeout / 2).div_duration_f32(BEAT) as u32).max(PATIENCE_BEATS);
+        let mut state = State::new(id, memory_bytes, doubt_beats_max);
         state.own.events.1 = events;
         Arc::new(Mesh {
             waiters: Waiters::default(),
@@ -102,7 +103,6 @@ impl Mesh {
             state: Mutex::new(state),
             shown_at: Mutex::default(),
             sure_until: Mutex::default(),
-            patience: BEAT * patience_beats,
             timeout,
             events: events.0.into(),
             changed: Notify::new(),
@@ -263,7 +263,7 @@ impl Mesh {
         let has_joined = host.timeout(self.timeout, self.until_it_may_publish(host)).await.is_some();
         let (_, receipts) = self.state().publish(messages);
         // By then a follower that does not hear this gateway is no longer sure.
-        let wait_max = self.timeout.max(self.patience * 3 / 2 + BEAT_GAP_MAX);
+        let wait_max = self.timeout.max(PATIENCE * 3 / 2 + BEAT_GAP_MAX);
         let is_acknowledged = host.timeout(wait_max, are_acknowledged(receipts)).await == Some(true);
         if has_joined && (is_acknowledged || self.is_shown(host.now())) { Ok(()) } else { Err(CUT_OFF) }
     }

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use fabric::Time;
 use serde::{Deserialize, Serialize};
 
-use super::BEAT;
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
+use super::{PATIENCE, PATIENCE_BEATS};
 use crate::pubsub::events::Events;
 use crate::pubsub::key_filter::KeyFilter;
 use crate::pubsub::message::{Kind, Message};
@@ -110,8 +110,8 @@ pub struct State {
     pub subscribers: Subscribers,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
-    /// For how many beats a link may be missing. A dead gateway's card is gone sooner.
-    patience_beats: u32,
+    /// Its subscribers are closed once it has lacked the roster or a source for so many. No other gateway counts on that.
+    doubt_beats_max: u32,
     published: u64,
     /// Each with the beat at which somebody last waited for it.
     awaited: HashMap<Bytes, u64>,
@@ -132,9 +132,9 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(id: u64, memory_bytes: usize, patience_beats: u32) -> State {
+    pub fn new(id: u64, memory_bytes: usize, doubt_beats_max: u32) -> State {
         let own = Contact { id, ..Contact::default() };
-        State { own, subscribers: Subscribers::new(memory_bytes), patience_beats, ..State::default() }
+        State { own, subscribers: Subscribers::new(memory_bytes), doubt_beats_max, ..State::default() }
     }
 
     fn linked_followers(&self) -> impl Iterator<Item = &Follower> {
@@ -164,7 +164,7 @@ impl State {
 
     /// Whether it has been without the roster for so long that nothing should wait for that.
     pub fn is_blind(&self) -> bool {
-        self.beats_blind >= self.patience_beats
+        self.beats_blind >= self.doubt_beats_max
     }
 
     /// Whether every gateway that has published sends to this one. That of a first message will soon say so.
@@ -271,19 +271,19 @@ impl State {
     }
 
     fn review_sources(&mut self, now: Time) {
-        let (mut may_miss, patience) = (self.is_blind(), BEAT * self.patience_beats);
+        let mut may_miss = self.is_blind();
         for source in self.sources.values_mut().filter(|_| self.own.follows) {
             source.beats_unheard = if source.is_heard { 0 } else { source.beats_unheard.saturating_add(1) };
-            may_miss |= source.has_published && source.beats_unheard >= self.patience_beats;
+            may_miss |= source.has_published && source.beats_unheard >= self.doubt_beats_max;
             // A source waits for twice the patience. The rest is for the time between beats.
             if std::mem::take(&mut source.has_spoken) {
-                source.waits_until = Some(self.beaten_at + patience * 3 / 2);
+                source.waits_until = Some(self.beaten_at + PATIENCE * 3 / 2);
             }
             // A source goes on without its follower only once their link has ended.
             if source.probe.take_if(|probe| probe.is_acknowledged()).is_some() && source.is_heard {
                 source.may_owe = false;
             }
-            source.may_owe |= source.has_published && now > *source.waits_until.get_or_insert(now + patience);
+            source.may_owe |= source.has_published && now > *source.waits_until.get_or_insert(now + PATIENCE);
             if source.may_owe
                 && source.probe.is_none()
                 && let Some(outbox) = &mut source.outbox
@@ -310,11 +310,11 @@ impl State {
             };
             *beats += 1;
             let is_dead = has_seen_all && self.sources.get(&id).is_none_or(|source| source.peer.is_none());
-            !is_dead && !back.contains(&id) && *beats <= 2 * self.patience_beats
+            !is_dead && !back.contains(&id) && *beats <= 2 * PATIENCE_BEATS
         });
         let mut peers = self.sources.values().flat_map(|source| &source.peer);
         let all_follow = peers.all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
-        let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * self.patience_beats;
+        let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * PATIENCE_BEATS;
         self.has_joined = has_seen_all && (all_follow || has_waited);
     }
 

@@ -10,11 +10,10 @@ use proptest::prelude::*;
 use super::mailbox::{Gap, Mailbox};
 use super::outbox::{Note, Receipt};
 use super::state::{End, Peer, State};
-use super::{BEAT, BEAT_GAP_MAX, are_acknowledged};
+use super::{BEAT, BEAT_GAP_MAX, PATIENCE_BEATS, are_acknowledged};
 use crate::pubsub::message::{Kind, Message};
 use crate::resp::reply::Reply;
 
-const PATIENCE_BEATS: u32 = 9;
 const MEMORY_BYTES: usize = 1 << 20;
 static CHANNEL: Bytes = Bytes::from_static(b"seats");
 
@@ -50,7 +49,13 @@ struct Pair {
 
 impl Pair {
     fn new() -> Pair {
-        let [source, mut follower] = [1, 2].map(|id| State::new(id, MEMORY_BYTES, PATIENCE_BEATS));
+        Pair::with_timeouts([PATIENCE_BEATS; 2])
+    }
+
+    /// Half of the source's, and half of the follower's.
+    fn with_timeouts(beats: [u32; 2]) -> Pair {
+        let [source, mut follower] =
+            [(1, beats[0]), (2, beats[1])].map(|(id, beats)| State::new(id, MEMORY_BYTES, beats));
         let mut pair =
             Pair { mailbox: subscribe(&mut follower, 1), source, follower, link: None, now: Time::ZERO };
         pair.publish("before the subscription");
@@ -174,10 +179,19 @@ fn a_gateway_that_has_come_and_gone_closes_subscribers_only_if_that_was_in_a_gap
     }
 }
 
-/// Only the source has seen their link end, and the follower beats as seldom as it can without a gap.
 #[test]
 fn a_follower_is_no_longer_sure_when_its_source_goes_on_without_it() {
-    let mut pair = Pair::new();
+    expect_doubt_in_time(Pair::new());
+}
+
+#[test]
+fn a_follower_is_no_longer_sure_in_time_if_the_timeouts_differ() {
+    expect_doubt_in_time(Pair::with_timeouts([PATIENCE_BEATS, 200]));
+    expect_doubt_in_time(Pair::with_timeouts([200, PATIENCE_BEATS]));
+}
+
+/// Only the source has seen their link end, and the follower beats as seldom as it can without a gap.
+fn expect_doubt_in_time(mut pair: Pair) {
     pair.source.unlink(pair.link.unwrap().0);
     let mut answer = Box::pin(are_acknowledged(pair.publish("lost")));
     for beat in 1.. {
