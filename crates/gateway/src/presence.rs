@@ -30,15 +30,11 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
                 others.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect()),
             );
         }
-        let peers = others.map(|cards| cards.into_iter().map(peer).collect());
+        let peers = others.into_iter().flatten().map(peer).collect();
         if let Some(cluster) = &shared.cluster {
             shared.mesh.follow_map(cluster.map());
         }
-        shared.mesh.beat(
-            began_at..host.now(),
-            peers.filter(|_| roster.meets_all()),
-            roster.stranger_traced_at(),
-        );
+        shared.mesh.beat(began_at..host.now(), peers, roster.meets_all(), roster.stranger_traced_at());
         if !std::mem::replace(&mut was_shut_out, roster.is_shut_out()) && was_shut_out {
             tracing::error!(
                 "the pool has as many gateways as it can, so no other sends clients or messages to this one; stop one of them"

@@ -102,6 +102,11 @@ impl Shared {
         self.stopping.store(true, Ordering::Relaxed);
     }
 
+    /// A simulated gateway outside a cluster has no port at which others could find it.
+    pub fn shows_card(&self) -> bool {
+        self.port != 0 || self.cluster.is_some()
+    }
+
     /// The hash slots that clients are expected to ask this gateway for.
     pub fn own_share(&self) -> Share {
         self.cluster.as_ref().map_or(Share::ALL, |cluster| cluster.map().own_share())

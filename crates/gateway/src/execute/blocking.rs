@@ -89,6 +89,9 @@ pub async fn run(session: &mut Session, mut request: Request, wait: Wait) -> Ans
             }
             rights::check(session, &mut request, session.database(), || Context::Alone)?;
         }
+        if session.store.doubts_events() {
+            Box::pin(session.store.learn_events()).await;
+        }
         match run_once(&session.store, &request, &wait, !has_run).await {
             Ok(Outcome { reply, pinned }) if is_nil(&reply) => {
                 request.words = pinned.unwrap_or(request.words);

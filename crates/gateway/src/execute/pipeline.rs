@@ -400,6 +400,9 @@ impl Pipeline {
         if self.has_functions || session.tracking.is_some() {
             Box::pin(self.prepare(session)).await;
         }
+        if session.store.doubts_events() && self.may_use_events() {
+            Box::pin(session.store.learn_events()).await;
+        }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
@@ -479,6 +482,12 @@ impl Pipeline {
             let has_run = |place: usize| place < self.begun_count && self.waiting[place].request.is_err();
             tracking::prepare(session, requests, has_run).await;
         }
+    }
+
+    /// Whether a command that waits goes by the setting of keyspace events.
+    fn may_use_events(&self) -> bool {
+        let mut requests = self.waiting.iter().flat_map(|it| &it.request);
+        requests.any(|it| it.writes() == Some(true) || matches!(it.command.name, "exec" | "config"))
     }
 
     pub fn finish(&mut self, reply: Reply) -> Done {

@@ -141,8 +141,7 @@ impl Service {
             worker.connected.notify_waiters();
             worker.post.open();
             let (shared, host) = (&*worker.shared, &*worker.host);
-            // A simulated gateway has no port at which others could find it.
-            if worker.meters.thread == 0 && (shared.port != 0 || shared.cluster.is_some()) {
+            if worker.meters.thread == 0 && shared.shows_card() {
                 tokio::select! {
                     biased;
                     () = presence::keep_up(shared, host, &server) => {}

@@ -59,6 +59,8 @@ const WORKSPACE_HEADROOM: usize = 8;
 const TURN_TIME_MAX: Duration = Duration::from_millis(500);
 /// An overdue read gets the timeout divided by this.
 const OVERDUE_READ_DIVISOR: u32 = 20;
+/// A write waits for the setting of events for at most its time divided by this.
+const EVENTS_WAIT_DIVISOR: u32 = 4;
 /// A read waits for blocked clients for at most the timeout divided by this.
 const YIELD_DIVISOR: u32 = 20;
 
@@ -434,6 +436,21 @@ impl Store {
         change: impl Fn(&mut Draft) -> T + Send + Sync + 'static,
     ) -> Result<T, Reply> {
         self.update_any(needs, &distinct(keys), None, change).await
+    }
+
+    /// Whether the writes of this turn must first [learn](Store::learn_events) the pool's setting of keyspace events.
+    #[inline]
+    pub fn doubts_events(&self) -> bool {
+        let shared = &self.worker.shared;
+        !shared.mesh.knows_events(self.turn_began_at.get()) && shared.shows_card()
+    }
+
+    /// The wait comes out of the time of this turn's calls.
+    pub async fn learn_events(&self) {
+        let Worker { shared, host, .. } = &*self.worker;
+        let began_at = self.worker.now();
+        shared.mesh.learn_events(&**host, self.time_left(began_at) / EVENTS_WAIT_DIVISOR).await;
+        self.turn_waited.update(|waited| waited + (self.worker.now() - began_at));
     }
 
     /// In Redis a push and its waiter's pop are one step, so a read after the push lets the pop go first.

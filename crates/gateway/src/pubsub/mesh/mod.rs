@@ -19,6 +19,7 @@
 //!
 //! A source whose process ends thus closes nobody: what it had not sent, it had not answered either.
 
+mod event_setting;
 #[cfg(fuzzing)]
 pub mod garbage;
 mod lapses;
@@ -33,8 +34,8 @@ mod topics;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -83,9 +84,10 @@ pub struct Mesh {
     sure_until: Mutex<Time>,
     /// The deadline of a command.
     timeout: Duration,
-    /// These two are the state's, and spare writers its lock.
+    /// These three are the state's, and spare writers its lock.
     awaited_elsewhere: Arc<KeyFilter>,
     events: AtomicU16,
+    events_trusted_until_us: AtomicU64,
     /// At each beat, and when a link has come or gone.
     changed: Notify,
     dial_now: Notify,
@@ -105,6 +107,7 @@ impl Mesh {
             sure_until: Mutex::default(),
             timeout,
             events: events.0.into(),
+            events_trusted_until_us: 0.into(),
             changed: Notify::new(),
             dial_now: Notify::new(),
         })
@@ -133,13 +136,7 @@ impl Mesh {
 
     /// Waits until it [is sure](Mesh::is_sure). Safe to cancel.
     pub async fn until_sure(&self, host: &dyn Host) {
-        loop {
-            let changed = self.changed.notified();
-            if self.is_sure(host.now()) {
-                return;
-            }
-            changed.await;
-        }
+        self.until(|| self.is_sure(host.now()).then_some(())).await
     }
 
     /// In a cluster a keyspace event is handed out only where its key is served, for clients subscribe on every node.
@@ -151,44 +148,31 @@ impl Mesh {
         self.state().own.clone()
     }
 
-    /// Comes after each beat of the roster, which has taken this `span`. See [`State::beat`] for the rest.
-    pub fn beat(&self, span: Range<Time>, peers: Option<Vec<Peer>>, stranger_traced_at: Time) {
-        let (mut state, is_shown) = (self.state(), peers.is_some());
+    /// Comes after each beat of the roster, which has taken this `span`, and has found these `peers`. The other two
+    /// arguments are the roster's.
+    pub fn beat(&self, span: Range<Time>, peers: Vec<Peer>, meets_all: bool, stranger_traced_at: Time) {
+        let mut state = self.state();
+        state.own.events = peers.iter().map(|peer| peer.contact.events).fold(state.own.events, Ord::max);
+        self.events.store(state.own.events.1.0, SeqCst);
         if !self.is_shown(span.end) {
             state.note_gap(*self.shown_at());
         }
-        state.beat(span.end, peers, stranger_traced_at);
-        if is_shown {
+        state.beat(span.end, meets_all.then_some(peers), stranger_traced_at);
+        if let Some(time) = state.review_events(&span, meets_all, stranger_traced_at) {
+            self.trust_events_until(time);
+        }
+        if meets_all {
             *self.shown_at() = span.end;
         }
         if !state.is_sure() {
             *self.sure_until() = Time::ZERO;
-        } else if is_shown {
+        } else if meets_all {
             *self.sure_until() = span.start + BEAT_GAP_MAX;
         }
-        self.events.store(state.own.events.1.0, SeqCst);
         self.changed.notify_waiters();
         if state.own.follows {
             self.dial_now.notify_one();
         }
-    }
-
-    #[inline]
-    pub fn events(&self) -> Events {
-        Events(self.events.load(SeqCst))
-    }
-
-    /// The others take it from this gateway's card. The time makes it beat a setting that this one has yet to see.
-    pub fn set_events(&self, events: Events, unix_ms: u64) {
-        let own = &mut self.state().own;
-        own.events = (unix_ms.max(own.events.0 + 1), events);
-        self.events.store(events.0, SeqCst);
-    }
-
-    /// Waits until all gateways have this one's setting. Returns whether that was in time.
-    pub async fn spread_events(&self, host: &(dyn Host + 'static)) -> bool {
-        let spread = self.once_shown(host, |state| state.have_all_own_events().then_some(()));
-        host.timeout(self.timeout, spread).await.is_some()
     }
 
     fn follow(&self, state: &mut State) {
@@ -197,17 +181,19 @@ impl Mesh {
         }
     }
 
-    /// Waits until the gateway shows its card, and `attempt` gives something.
-    async fn once_shown<T>(&self, host: &dyn Host, attempt: impl Fn(&mut State) -> Option<T>) -> T {
+    async fn until<T>(&self, attempt: impl Fn() -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();
-            if self.is_shown(host.now())
-                && let Some(output) = attempt(&mut self.state())
-            {
+            if let Some(output) = attempt() {
                 return output;
             }
             changed.await;
         }
+    }
+
+    /// Waits until the gateway shows its card, and `attempt` gives something.
+    async fn once_shown<T>(&self, host: &dyn Host, attempt: impl Fn(&mut State) -> Option<T>) -> T {
+        self.until(|| if self.is_shown(host.now()) { attempt(&mut self.state()) } else { None }).await
     }
 
     /// Asks the other gateways to tell of changes of `keys`, for some seconds.

@@ -27,6 +27,8 @@ pub enum Note {
     Published(u64),
     Message(Message),
     Changed(#[serde(with = "whole")] Bytes),
+    /// From a source: it may have answered writes without their messages.
+    Loss,
 }
 
 impl Note {
@@ -35,7 +37,7 @@ impl Note {
             + match self {
                 Note::Listeners(_, name, _) | Note::Awaits(name, _) | Note::Changed(name) => name.len(),
                 Note::Message(message) => message.footprint_bytes(),
-                Note::Follows(_) | Note::Published(_) => 0,
+                Note::Follows(_) | Note::Published(_) | Note::Loss => 0,
             }
     }
 }

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use fabric::Time;
 use serde::{Deserialize, Serialize};
 
+use super::event_setting::{Edition, Trust};
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
 use super::{PATIENCE, PATIENCE_BEATS};
-use crate::pubsub::events::Events;
 use crate::pubsub::key_filter::KeyFilter;
 use crate::pubsub::message::{Kind, Message};
 
@@ -39,8 +39,8 @@ pub struct Contact {
     pub follows: bool,
     /// It has published, or is about to.
     pub has_published: bool,
-    /// The pool's setting, after its edition. Each gateway takes the highest that it sees.
-    pub events: (u64, Events),
+    /// See [`event_setting`](super::event_setting).
+    pub events: Edition,
 }
 
 /// A gateway that shows a card.
@@ -108,6 +108,7 @@ impl Follower {
 pub struct State {
     pub own: Contact,
     pub subscribers: Subscribers,
+    pub trust: Trust,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
     /// Its subscribers are closed once it has lacked the roster or a source for so many. No other gateway counts on that.
@@ -177,13 +178,21 @@ impl State {
             })
     }
 
-    pub fn have_all_own_events(&self) -> bool {
-        let mut peers = self.sources.values().flat_map(|source| &source.peer);
-        self.has_seen_all() && peers.all(|peer| peer.contact.events == self.own.events)
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.sources.values().flat_map(|source| &source.peer)
+    }
+
+    /// How many have shown its card, and read the others.
+    pub fn beats(&self) -> u64 {
+        self.beats
+    }
+
+    pub fn has_seen_cards(&self) -> bool {
+        self.beats_seeing >= BEATS_TO_SEE
     }
 
     fn has_seen_all(&self) -> bool {
-        self.beats_seeing >= BEATS_TO_SEE && self.beats >= BEATS_TO_BE_SEEN.into()
+        self.has_seen_cards() && self.beats >= BEATS_TO_BE_SEEN.into()
     }
 
     /// Returns how many subscribers each message has, and what to wait for until all have it.
@@ -205,6 +214,15 @@ impl State {
             receipts.extend(wants_any.then(|| follower.outbox.receipt()));
         }
         (counts, receipts)
+    }
+
+    /// Closes all subscribers of the pool. The loss counts as a message, so a follower without a link learns of it on the next.
+    pub fn own_up_to_loss(&mut self) {
+        self.own.has_published = true;
+        self.published += 1;
+        self.subscribers.close_all();
+        let linked = self.followers.values_mut().filter(|follower| follower.is_linked());
+        linked.for_each(|follower| follower.outbox.post(Note::Loss));
     }
 
     pub fn tell_of_change(&mut self, key: &Bytes) {
@@ -247,7 +265,6 @@ impl State {
                 (self.beats + 1, self.beats_seeing.saturating_add(1), 0);
             self.sources.values_mut().for_each(|source| source.peer = None);
             for peer in peers {
-                self.own.events = self.own.events.max(peer.contact.events);
                 let may_owe = self.own.follows && self.gap_from.is_some();
                 let source =
                     self.sources.entry(peer.contact.id).or_insert(Source { may_owe, ..Source::default() });
@@ -312,8 +329,7 @@ impl State {
             let is_dead = has_seen_all && self.sources.get(&id).is_none_or(|source| source.peer.is_none());
             !is_dead && !back.contains(&id) && *beats <= 2 * PATIENCE_BEATS
         });
-        let mut peers = self.sources.values().flat_map(|source| &source.peer);
-        let all_follow = peers.all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
+        let all_follow = self.peers().all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
         let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * PATIENCE_BEATS;
         self.has_joined = has_seen_all && (all_follow || has_waited);
     }
@@ -410,6 +426,10 @@ impl State {
                     source.accounted_for += 1;
                     self.subscribers.deliver(&message);
                 }
+                Note::Loss => {
+                    source.accounted_for += 1;
+                    self.subscribers.close_all();
+                }
                 Note::Changed(key) => changed.push(key),
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
@@ -438,7 +458,7 @@ impl State {
                     follower.id = Some(id);
                     follower.outbox.post(Note::Published(self.published));
                 }
-                Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
+                Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) | Note::Loss => {}
             }
         }
     }
