@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+use super::Request;
 use super::subcommand::bad_subcommand;
 use crate::resp::glob::Glob;
 use crate::resp::reply::{Answer, Reply, integer, quoted};
@@ -13,6 +14,11 @@ use crate::store::session::Session;
 
 const SLOW_THRESHOLD: &str = "slowlog-log-slower-than";
 const EVENTS: &str = "notify-keyspace-events";
+const NOT_SPREAD: Reply = Reply::unknown("this gateway has the setting, but others may not have it yet");
+/// A transaction changes its keys first, and runs CONFIG afterwards.
+pub const WRITE_BEHIND_EVENTS: Reply = Reply::fixed_error(
+    "ERR a write would not go by the notify-keyspace-events that its transaction sets; send CONFIG SET before MULTI",
+);
 
 /// What tools ask for, in the terms that come nearest to the truth.
 const FIXED_SETTINGS: [(&str, &str); 7] = [
@@ -47,15 +53,21 @@ pub fn config(session: &mut Session, words: &[Bytes]) -> Answer {
     }
 }
 
-/// [`config`], where it may wait for the other gateways. In a transaction it may not.
-pub async fn for_whole_pool(session: &mut Session, words: &[Bytes]) -> Answer {
-    let reply = config(session, words)?;
+pub fn sets_events(Request { command, words, .. }: &Request) -> bool {
+    command.name == "config"
+        && words[1].eq_ignore_ascii_case(b"set")
+        && words[2..].iter().step_by(2).any(|name| name_in(name) == EVENTS)
+}
+
+/// Holds the `replies` back until all gateways go by what these `requests` have set.
+pub async fn spread(session: &Session, requests: &[Request], replies: &mut [Reply]) {
+    let pairs = requests.iter().zip(replies);
+    let changes =
+        Vec::from_iter(pairs.filter(|(request, reply)| sets_events(request) && **reply == Reply::OK));
     let worker = &session.store.worker;
-    let sets_events = reply == Reply::OK && words[2..].iter().step_by(2).any(|name| name_in(name) == EVENTS);
-    if sets_events && !worker.shared.mesh.spread_events(&*worker.host).await {
-        return Err(Reply::unknown("this gateway has the setting, but others may not have it yet"));
+    if !changes.is_empty() && !worker.shared.mesh.spread_events(&*worker.host).await {
+        changes.into_iter().for_each(|(_, reply)| *reply = NOT_SPREAD);
     }
-    Ok(reply)
 }
 
 fn get(session: &Session, patterns: &[Bytes]) -> Answer {

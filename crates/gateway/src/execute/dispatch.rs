@@ -63,8 +63,11 @@ pub async fn run(
         Action::Local(_) if name == "info" => {
             Box::pin(info::with_fresh_key_count(session, &request.words)).await
         }
-        Action::Local(_) if name == "config" => {
-            Box::pin(config::for_whole_pool(session, &request.words)).await
+        Action::Local(run) if config::sets_events(&request) => {
+            let mut replies = [run(session, &request.words)?];
+            Box::pin(config::spread(session, std::slice::from_ref(&request), &mut replies)).await;
+            let [reply] = replies;
+            Ok(reply)
         }
         Action::Local(_) if name == "acl" && acl::changes_users(&request.words) => {
             Box::pin(acl::change(session, &request.words)).await

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commands::scripts::Binding;
 use crate::commands::{
-    Action, Request, check_subcommand, check_supported, databases, local, needs_of, rights,
+    Action, Request, check_subcommand, check_supported, config, databases, local, needs_of, rights,
 };
 use crate::draft::Draft;
 use crate::execute::{Group, group_by_tag};
@@ -74,6 +74,7 @@ struct Queue {
     spoiled: bool,
     /// Redis would have refused one of its commands too.
     is_faulty: bool,
+    sets_events: bool,
     /// Present once it has a command that [switches](crate::commands::Command::switches): the database of the next one.
     switched_to: Option<Database>,
 }
@@ -173,10 +174,13 @@ impl Transaction {
         }
         queue.held_bytes += footprint_bytes(&request.words);
         queue.words += request.words.len();
+        queue.sets_events |= config::sets_events(&request);
         let checked = if let Action::Keyspace(_) = request.command.action {
             Err(Reply::fixed_error("ERR Command not allowed inside a transaction"))
         } else if queue.requests.len() == COMMANDS_MAX || !fits(queue.held_bytes, queue.words) {
             Err(Reply::limit("a transaction holds at most 16384 commands and 16 MiB"))
+        } else if queue.sets_events && request.writes() == Some(true) {
+            Err(config::WRITE_BEHIND_EVENTS)
         } else {
             check_subcommand(request.command.name, &request.words).and_then(|()| check_supported(&request))
         };
@@ -275,6 +279,7 @@ impl Transaction {
             };
             replies.push(reply);
         }
+        config::spread(session, &requests, &mut replies).await;
         Ok(Reply::Array(replies))
     }
 }

@@ -442,7 +442,7 @@ impl Store {
     #[inline]
     pub fn doubts_events(&self) -> bool {
         let shared = &self.worker.shared;
-        !shared.mesh.knows_events(self.turn_began_at.get()) && shared.shows_card()
+        !shared.mesh.knows_events(self.worker.recently()) && shared.shows_card()
     }
 
     /// The wait comes out of the time of this turn's calls.

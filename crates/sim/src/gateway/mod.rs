@@ -10,6 +10,7 @@ mod calm;
 mod cut_off;
 mod deadlines;
 mod dialogue;
+mod event_setting;
 mod events;
 mod given_up;
 mod handover;
