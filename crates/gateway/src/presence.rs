@@ -24,13 +24,12 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
         let serves_some = partitions_out < server.node().geometry.partitions;
         shared.meters.ready.set((serves_some && !shared.is_stopping()).into());
         let in_cluster = member.as_mut().map(|member| member.next_card(partitions_out));
-        let others = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
+        let cards = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
+        let others = cards.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect());
+        let peers = cards.into_iter().flatten().map(peer).collect();
         if let Some(member) = &mut member {
-            member.follow(
-                others.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect()),
-            );
+            member.follow(others, roster.meets_all(), serves_some);
         }
-        let peers = others.into_iter().flatten().map(peer).collect();
         if let Some(cluster) = &shared.cluster {
             shared.mesh.follow_map(cluster.map());
         }

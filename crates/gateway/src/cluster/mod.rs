@@ -143,11 +143,13 @@ pub struct Member<'a> {
     cluster: &'a Cluster,
     card: Card,
     beats_out: u32,
+    /// The last card of each other gateway that it has not seen to be dead.
+    last_known: Vec<Card>,
 }
 
 impl Member<'_> {
     pub fn new(cluster: &Cluster) -> Member<'_> {
-        Member { cluster, card: cluster.map().own().clone(), beats_out: 0 }
+        Member { cluster, card: cluster.map().own().clone(), beats_out: 0, last_known: Vec::new() }
     }
 
     pub fn next_card(&mut self, partitions_out: u32) -> Card {
@@ -158,14 +160,21 @@ impl Member<'_> {
     }
 
     /// Makes a map of the cards of the `others`, if any box has shown them.
-    pub fn follow(&mut self, others: Option<Vec<Card>>) {
-        let Member { cluster, card, .. } = self;
-        let others = match others {
-            Some(others) => others,
-            // It reaches no box. Its clients can do no worse with the gateways that it last knew.
-            None if card.partitions_out > 0 => cluster.map().others().cloned().collect(),
-            None => return,
-        };
+    ///
+    /// Unless its beat [`meets_all`](Roster::meets_all), it cannot tell the dead from those beyond a cut. If it serves no key
+    /// either, its clients can do no worse with those.
+    pub fn follow(&mut self, others: Option<Vec<Card>>, meets_all: bool, serves_some: bool) {
+        let Member { cluster, card, last_known, .. } = self;
+        let is_blind = others.is_none();
+        if is_blind && card.partitions_out == 0 {
+            return;
+        }
+        let mut others = others.unwrap_or_default();
+        last_known.retain(|old| !meets_all && others.iter().all(|it| it.address() != old.address()));
+        last_known.extend(others.iter().cloned());
+        if is_blind || !serves_some {
+            others.clone_from(last_known);
+        }
         let map = SlotMap::new(card.clone(), others).succeeding(&cluster.map());
         if std::mem::replace(&mut card.map_digest, map.digest()) != map.digest() {
             tracing::info!(gateways = map.gateways().len(), "the cluster has changed");

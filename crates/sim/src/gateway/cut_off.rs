@@ -127,6 +127,18 @@ fn a_gateway_that_reaches_one_box_gives_up_its_hash_slots() {
     play(3, 0..2);
 }
 
+/// The others' pulses stand still on the box that it has left.
+#[test]
+fn a_gateway_that_is_cut_off_together_with_one_box_gives_up_its_hash_slots() {
+    play_on(3, async |cluster, victim| {
+        for gateway in 0..GATEWAYS {
+            cluster.cut(gateway, if gateway == victim { 0..2 } else { 2..3 });
+        }
+        cluster.pool.world.sleep(ms(3000)).await;
+        cluster.expect_homes(Some(victim)).await
+    });
+}
+
 #[test]
 fn a_gateway_that_reaches_no_box_sends_its_clients_away() {
     play(3, 0..3);
