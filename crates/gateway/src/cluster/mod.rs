@@ -29,6 +29,8 @@ const MAP_AGE_MAX: Duration = Duration::from_millis(20);
 const BUSY_MAP_AGE_MAX: Duration = Duration::from_millis(250);
 /// It has to fit on a card.
 pub const HOST_BYTES_MAX: usize = 100;
+/// A pool has no more gateways at one time.
+const LAST_KNOWN_MAX: usize = 128;
 /// A gateway says that partitions are out once they have been for this many beats. A new lease takes less.
 const BEATS_UNTIL_SAID: u32 = 3;
 /// A gateway that is cut off tells clients so after this many beats more. By then the others have read its card, or
@@ -171,7 +173,8 @@ impl Member<'_> {
         }
         let mut others = others.unwrap_or_default();
         last_known.retain(|old| !meets_all && others.iter().all(|it| it.address() != old.address()));
-        last_known.extend(others.iter().cloned());
+        last_known.splice(..0, others.iter().cloned());
+        last_known.truncate(LAST_KNOWN_MAX);
         if is_blind || !serves_some {
             others.clone_from(last_known);
         }

@@ -55,6 +55,8 @@ const KEEPALIVE: Duration = Duration::from_secs(300);
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
 /// Its threads wind down when the clients have left, or after this long.
 const WIND_DOWN_AFTER: Duration = Duration::from_secs(8);
+/// A gateway that has not heard its farewell by then may close its subscribers.
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);
 /// Client ids count up from a random number, so that behind a balancer none names another gateway's client. They stay exact
 /// as doubles.
 const FIRST_ID_MAX: u64 = 1 << 52;
@@ -290,6 +292,7 @@ async fn until_stopped(
         ending.send_replace(Phase::WindingDown);
         ending.closed().await;
         clients_leave().await;
+        let _ = tokio::time::timeout(FAREWELL_TIME_MAX, shared.mesh.say_farewell()).await;
     };
     tokio::select! {
         _ = tokio::time::timeout(STOP_TIME_MAX, wind_down) => {}

@@ -16,6 +16,7 @@ pub(crate) mod hearer;
 mod joint;
 pub(crate) mod quick_gets;
 pub(crate) mod session;
+mod unsent;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -36,12 +37,13 @@ use crate::limits::budget::{Account, CALL_BYTES, RESERVE_BYTES};
 use crate::limits::promise::Promise;
 use crate::limits::task::Task;
 use crate::patience::caller::Caller;
-use crate::pubsub::mesh::{Mesh, NOT_JOINED};
+use crate::pubsub::mesh::NOT_JOINED;
 use crate::pubsub::message::Message;
 use crate::resp::reply::{Reply, TURN_REPLY_BYTES_MAX};
 use crate::resp::words::footprint_bytes;
 use crate::shared::WORK_AFTER_STOP_MAX;
 use crate::store::quick_gets::Declines;
+use crate::store::unsent::Unsent;
 use crate::threads::post::TimedOut;
 use crate::worker::Worker;
 
@@ -487,10 +489,10 @@ impl Store {
         shared.mesh.publish(&**host, messages).await.map_err(|error| self.fail(error))
     }
 
-    /// For an update that [`with_news`] has undone.
+    /// For an update that [`Unsent::with_news`] has undone.
     async fn wait_to_publish(&self, began_at: Time) -> Result<(), Reply> {
         let Worker { shared, host, .. } = &*self.worker;
-        self.wait(began_at, shared.mesh.until_it_may_publish(&**host), NOT_JOINED).await
+        self.wait(began_at, shared.mesh.until_it_may_commit(&**host), NOT_JOINED).await
     }
 
     /// `keys` are sorted and distinct. If its command has made another call already, its time runs from `waited_since`.
@@ -547,6 +549,7 @@ impl Store {
         change: impl Fn(&mut Draft, Thought) -> T,
     ) -> Result<Option<T>, Reply> {
         let promise = Promise::new(&self.worker.budget.debts);
+        let (mesh, unsent) = (&self.worker.shared.mesh, Unsent::default());
         let attempt = async |server: &Server, grant: Rc<Grant>| {
             let keys_bytes = transaction_bytes(keys);
             if !grant.covers(keys_bytes) {
@@ -558,7 +561,7 @@ impl Store {
                 let thought = thought?;
                 Draft::run(update, keys, &*grant, |draft| {
                     let output = change(draft, thought);
-                    promise_or_undo(with_news(output, draft, &self.worker.shared.mesh), Some(&promise), draft)
+                    promise_or_undo(unsent.with_news(output, draft, mesh), Some(&promise), draft)
                 })
             };
             let reading = reading(&grant, Access::Write.into(), keys_bytes);
@@ -566,7 +569,8 @@ impl Store {
             let outcome = server.update_slowly(keys.to_vec(), reading, waited, look, think, change).await;
             grant.explain(outcome.map(Option::transpose), keys_bytes)
         };
-        let Some(done) = self.with_grant(Access::Write, began_at, attempt).await? else { return Ok(None) };
+        let outcome = self.with_grant(Access::Write, began_at, attempt).await;
+        let Some(done) = outcome.inspect_err(|error| unsent.fail(error, mesh))? else { return Ok(None) };
         match done? {
             Some(done) => self.announce(Access::Write, done).await.map(Some),
             None => self.wait_to_publish(began_at).await.map(|()| None),
@@ -615,21 +619,23 @@ impl Store {
         let mesh = self.worker.shared.mesh.clone();
         let (events, began_at) = (mesh.events(), waited_since.unwrap_or_else(|| self.worker.now()));
         let needs = Needs { values: needs.values || events.are_on(), ..needs };
-        let change = Arc::new(move |draft: &mut Draft| {
+        let change = move |draft: &mut Draft, unsent: &Unsent| {
             draft.audience = Some(mesh.clone());
             draft.events = events;
-            with_news(change(draft), draft, &mesh)
-        });
+            unsent.with_news(change(draft), draft, &mesh)
+        };
+        let job = Arc::new((change, Unsent::default()));
         let mut waited_since = waited_since;
         loop {
-            let change = change.clone();
-            let change = move |draft: &mut Draft| change(draft);
+            let sent_job = job.clone();
+            let change = move |draft: &mut Draft| sent_job.0(draft, &sent_job.1);
             let (access, done) = if keys.is_empty() {
                 let nothing = Snapshot { values: Vec::new(), time: self.pool_time() };
                 let ran = Draft::run_on_snapshot(nothing, &[], self.worker.workspace_bytes, change);
                 (Access::Read, self.keep(Access::Read, ran.map_err(|void| void.reply(TOO_MUCH_AT_ONCE))?.0)?)
             } else {
-                (needs.access, self.update_since(needs, keys, waited_since, change).await?)
+                let outcome = self.update_since(needs, keys, waited_since, change).await;
+                (needs.access, outcome.inspect_err(|error| job.1.fail(error, &self.worker.shared.mesh))?)
             };
             if let Some(done) = done {
                 return self.announce(access, done).await;
@@ -755,15 +761,6 @@ async fn hand_over(
     drop(found);
     let room = home.values_in_post.clone().acquire_many_owned(bytes as u32).await.ok();
     Ok((server.find(key).await?, room))
-}
-
-/// Adds what is to be [announced](Store::announce) after the commit. Undoes the changes if that could not be done now.
-fn with_news<T>(output: T, draft: &mut Draft, mesh: &Mesh) -> Option<(T, News)> {
-    if !draft.messages.is_empty() && !mesh.may_publish() {
-        draft.discard_changes();
-        return None;
-    }
-    Some((output, draft.take_news()))
 }
 
 /// Undoes the changes of a `draft` if there is no room for its `output`.

@@ -56,7 +56,7 @@ fn play(timeout: Duration, story: impl AsyncFnOnce(Pair) -> Result<(), String> +
             pool.init().await?;
             pool.network.set_weather(Weather::CALM);
             let first = start(&pool, 0);
-            pool.world.sleep(ms(seed * 37 % 150)).await;
+            pool.world.sleep(ms(seed as usize * 37 % 150)).await;
             let other = start(&pool, 1);
             pool.world.sleep(ms(2000)).await;
             story(Pair { operator: connect(&pool, &first), other, pool }).await
@@ -88,6 +88,37 @@ fn a_write_that_has_gone_on_without_the_setting_closes_the_subscribers() {
         pair.operator.expect(TURN_ON).await?;
         connect(&pair.pool, &pair.other).expect(WRITE).await?;
         pair.next_message(subscriber).await?.map_or(Ok(()), |it| Err(format!("the subscriber got {it}")))
+    });
+}
+
+/// The replies of the boxes are lost, so it may stand.
+#[test]
+fn a_write_that_ends_unknown_closes_those_who_want_its_events() {
+    play(ms(200), async |mut pair| {
+        pair.operator.expect(TURN_ON).await?;
+        let (mut subscriber, mut writer) =
+            (connect(&pair.pool, &pair.other), connect(&pair.pool, &pair.other));
+        let Pool { world, network, .. } = &*pair.pool;
+        subscriber.expect("SUBSCRIBE __keyevent@0__:set => *3 ...").await?;
+        // Each round cuts a little later, until the cut comes as the write commits. It is too short for a gap in the beats.
+        for round in 0..400 {
+            let cut = async {
+                world.sleep(Duration::from_micros(round * round)).await;
+                network.cut(None, Some(pair.other.process.clone()), world.now() + ms(250));
+            };
+            let (reply, ()) =
+                futures::future::join(writer.call(&format!("MSET a {round} b {round}")), cut).await;
+            world.sleep(ms(3000)).await;
+            let reply = reply?;
+            if reply.starts_with("-UNKNOWN") {
+                return pair.next_message(subscriber).await?.map_or(Ok(()), |it| Err(format!("it got {it}")));
+            } else if reply == "+OK" {
+                for _ in ["a", "b"] {
+                    subscriber.whole_reply().await?;
+                }
+            }
+        }
+        Err("no write has ended unknown".into())
     });
 }
 

@@ -62,7 +62,7 @@ impl Drop for Letter {
 pub enum Gap {
     #[error("the subscriber took its messages too slowly")]
     TooSlow,
-    #[error("the subscriber may have missed messages of another gateway")]
+    #[error("the subscriber may have missed messages")]
     LinkLost,
     #[error("the subscriber's user may not hear one of its channels")]
     Forbidden,

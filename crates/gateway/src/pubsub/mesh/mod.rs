@@ -17,7 +17,8 @@
 //!   the count. If that is more than the follower can account for, it closes its subscribers. It also does if a source
 //!   that may owe it messages stays unheard or is gone, or if one has come and gone during a gap in its own beats.
 //!
-//! A source whose process ends thus closes nobody: what it had not sent, it had not answered either.
+//! A source whose process ends had not answered what it had not sent. So it closes nobody, unless a write may stand without
+//! its messages: see `state/losses.rs`.
 
 mod event_setting;
 #[cfg(fuzzing)]
@@ -230,12 +231,30 @@ impl Mesh {
         Ok(counts)
     }
 
-    /// A step that has messages may commit only while this holds.
-    pub fn may_publish(&self) -> bool {
-        self.state().may_publish()
+    /// A step that has `messages` may commit only while this holds. One that changes no key cannot stand without them.
+    pub fn may_commit(&self, messages: &[Message], changes_keys: bool) -> bool {
+        self.state().may_commit(if changes_keys { messages } else { &[] })
     }
 
-    pub async fn until_it_may_publish(&self, host: &dyn Host) {
+    /// Waits until a step that [could not commit](Mesh::may_commit) is worth another try.
+    pub async fn until_it_may_commit(&self, host: &dyn Host) {
+        let warnings = self.state().receipts_of_warnings();
+        are_acknowledged(warnings).await;
+        self.until_it_may_publish(host).await;
+    }
+
+    /// A write that has these `messages` has ended unknown, so those who want them are closed.
+    pub fn withhold(&self, messages: &[Message]) {
+        self.state().withhold(messages);
+    }
+
+    /// Comes after the last write of a gateway that stops. Then its end closes nobody.
+    pub async fn say_farewell(&self) {
+        let receipts = self.state().say_farewell();
+        are_acknowledged(receipts).await;
+    }
+
+    async fn until_it_may_publish(&self, host: &dyn Host) {
         self.once_shown(host, |state| state.may_publish().then_some(())).await;
     }
 

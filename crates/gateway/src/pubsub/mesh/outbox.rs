@@ -27,8 +27,12 @@ pub enum Note {
     Published(u64),
     Message(Message),
     Changed(#[serde(with = "whole")] Bytes),
-    /// From a source: it may have answered writes without their messages.
-    Loss,
+    /// From a source: a write may stand without this message, or without any.
+    Loss(Option<Message>),
+    /// From a source: its end may leave a write without messages that the follower wants.
+    Warning,
+    /// From a source: it will not.
+    Farewell,
 }
 
 impl Note {
@@ -36,8 +40,10 @@ impl Note {
         size_of::<Note>()
             + match self {
                 Note::Listeners(_, name, _) | Note::Awaits(name, _) | Note::Changed(name) => name.len(),
-                Note::Message(message) => message.footprint_bytes(),
-                Note::Follows(_) | Note::Published(_) | Note::Loss => 0,
+                Note::Message(message) | Note::Loss(Some(message)) => message.footprint_bytes(),
+                Note::Follows(_) | Note::Published(_) | Note::Loss(None) | Note::Warning | Note::Farewell => {
+                    0
+                }
             }
     }
 }
@@ -64,6 +70,7 @@ pub struct Outbox {
 }
 
 /// Stands for the notes that an outbox had been given when it was made.
+#[derive(Clone)]
 pub struct Receipt(watch::Receiver<u64>, u64);
 
 impl Receipt {

@@ -1,5 +1,7 @@
 //! What a gateway knows of the others, and what it does about their notes, links and cards. There is no I/O here.
 
+mod losses;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -80,6 +82,8 @@ struct Source {
     /// It may have answered for messages that have not come. Only its answer to the `probe` can show that it has not.
     may_owe: bool,
     probe: Option<Receipt>,
+    /// It may be between a write and its messages at any time. See [`losses`].
+    has_warned: bool,
 }
 
 /// Another gateway, as one that wants to hear from this one.
@@ -92,6 +96,7 @@ struct Follower {
     outbox: Outbox,
     /// Present once its link has broken.
     beats_lost: Option<u32>,
+    warning: Option<Receipt>,
 }
 
 impl Follower {
@@ -214,15 +219,6 @@ impl State {
             receipts.extend(wants_any.then(|| follower.outbox.receipt()));
         }
         (counts, receipts)
-    }
-
-    /// Closes all subscribers of the pool. The loss counts as a message, so a follower without a link learns of it on the next.
-    pub fn own_up_to_loss(&mut self) {
-        self.own.has_published = true;
-        self.published += 1;
-        self.subscribers.close_all();
-        let linked = self.followers.values_mut().filter(|follower| follower.is_linked());
-        linked.for_each(|follower| follower.outbox.post(Note::Loss));
     }
 
     pub fn tell_of_change(&mut self, key: &Bytes) {
@@ -370,7 +366,7 @@ impl State {
         match end {
             End::ToSource(id) => {
                 let source = self.sources.entry(id).or_default();
-                source.may_owe |= source.outbox.as_ref().is_some_and(Outbox::is_silent);
+                source.may_owe |= source.has_warned || source.outbox.as_ref().is_some_and(Outbox::is_silent);
                 (source.outbox, source.is_heard, source.is_being_dialled) = (None, false, false);
                 source.probe = None;
             }
@@ -426,10 +422,12 @@ impl State {
                     source.accounted_for += 1;
                     self.subscribers.deliver(&message);
                 }
-                Note::Loss => {
+                Note::Loss(lost) => {
                     source.accounted_for += 1;
-                    self.subscribers.close_all();
+                    self.subscribers.close_for(lost.as_ref());
                 }
+                Note::Warning => source.has_warned = true,
+                Note::Farewell => source.has_warned = false,
                 Note::Changed(key) => changed.push(key),
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
@@ -458,7 +456,8 @@ impl State {
                     follower.id = Some(id);
                     follower.outbox.post(Note::Published(self.published));
                 }
-                Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) | Note::Loss => {}
+                Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
+                Note::Loss(_) | Note::Warning | Note::Farewell => {}
             }
         }
     }

@@ -127,6 +127,13 @@ impl Subscribers {
         self.letter_bytes.load(Relaxed) > self.limit_bytes
     }
 
+    /// Closes those that want a `lost` message, or all if that is not known.
+    pub fn close_for(&self, lost: Option<&Message>) {
+        let Some(message) = lost else { return self.close_all() };
+        let mailboxes = self.topics.matching(message).flat_map(|(_, listeners)| listeners.values());
+        mailboxes.for_each(|mailbox| mailbox.close(Gap::LinkLost));
+    }
+
     pub fn close_all(&self) {
         self.mailboxes.values().for_each(|mailbox| mailbox.close(Gap::LinkLost));
     }

@@ -132,6 +132,46 @@ fn a_source_that_dies_closes_nobody_but_one_out_of_reach_does() {
     }
 }
 
+#[test]
+fn a_source_that_has_committed_messages_closes_subscribers_unless_it_says_farewell() {
+    for (says_farewell, outcome) in [(true, Ok(())), (false, Err(Gap::LinkLost))] {
+        let mut pair = Pair::new();
+        assert!(!pair.source.may_commit(&message("sold")), "the follower has not been warned");
+        pair.exchange();
+        assert!(pair.source.may_commit(&message("sold")));
+        says_farewell.then(|| pair.source.say_farewell());
+        pair.exchange();
+        pair.cut();
+        pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
+        assert_eq!(pair.mailbox.check(), outcome);
+    }
+}
+
+#[test]
+fn the_messages_of_writes_that_a_follower_does_not_want_cost_it_nothing() {
+    let (mut pair, unwanted) = (Pair::new(), [Message { channel: "other".into(), ..Message::default() }]);
+    assert!(pair.source.may_commit(&unwanted));
+    pair.source.withhold(&unwanted);
+    pair.exchange();
+    pair.cut();
+    pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
+    assert_eq!(pair.mailbox.check(), Ok(()));
+}
+
+#[test]
+fn a_loss_closes_subscribers_whether_or_not_their_link_is_up() {
+    for (is_linked, lost) in
+        [true, false].into_iter().flat_map(|it| [(it, None), (it, Some(message("sold")))])
+    {
+        let mut pair = Pair::new();
+        (!is_linked).then(|| pair.cut());
+        pair.source.own_up_to_loss(lost.as_ref().map(|[message]| message));
+        (!is_linked).then(|| pair.link());
+        pair.exchange();
+        assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
+    }
+}
+
 /// It may live on where it cannot be reached, and answer writes whose messages it cannot send.
 #[test]
 fn a_source_that_falls_silent_before_it_is_gone_closes_subscribers() {

@@ -1,9 +1,12 @@
 //! Keyspace events.
 
+use std::io::BufRead;
+
 use testkit::{Wire, eventually, free_address, has_valkey, valkey_command};
 
 use super::blocking::patient_pool;
 use super::pubsub::await_link;
+use super::spawn_gateway;
 
 const COMMANDS: &str = "SET a 1; SET a 2 EX 9000; SET a 3 KEEPTTL; SET a 4 NX; PERSIST a; PERSIST a; EXPIRE a 9000; INCR a;
     DECRBY a 2; APPEND a 1; SETRANGE a 0 7; INCRBYFLOAT a 1; GETEX a PERSIST; RENAME a b; GETDEL b; MSET a 1 b 2; DEL a b c;
@@ -60,6 +63,20 @@ fn commands_send_the_events_that_valkey_sends() {
             Vec::from_iter((0..ends).flat_map(until_end))
         });
         assert_eq!(ours, theirs, "{command}");
+    }
+}
+
+#[test]
+fn the_first_write_of_a_new_gateway_has_its_event() {
+    let (mut pool, [address]) = patient_pool(&[]);
+    let mut listener = Wire::connect(&address);
+    listener.expect("CONFIG SET notify-keyspace-events E$ => +OK\nSUBSCRIBE __keyevent@0__:set => *3 ...");
+    let new = spawn_gateway(&mut pool, &["--threads", "1", "--timeout-ms", "60000"]);
+    Wire::connect(&new).expect("SET first 1 => +OK");
+    Wire::connect(&address).expect("SET second 1 => +OK");
+    // A stall of the listener's gateway, just as it meets the new one, closes it.
+    if !listener.0.fill_buf().unwrap().is_empty() {
+        assert_eq!(listener.reply(), "*3 $7 message $18 __keyevent@0__:set $5 first");
     }
 }
 

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::Read;
 
-use testkit::{Pool, Wire, eventually};
+use rustix::process::Signal;
+use testkit::{Pool, Wire, eventually, is_running, signal};
 
 use super::blocking::patient_pool;
 use super::{encode, port, spawn_gateway};
@@ -185,6 +186,39 @@ fn a_subscriber_that_has_missed_the_message_of_an_answered_script_is_closed() {
     pool.kill(&writers_name);
     pool.thaw(&name);
     assert!(subscriber.is_closed());
+}
+
+/// A subscriber has heard of a write through another gateway, which then gets `ending`. Returns whether it is still served.
+fn outlives_a_writers_gateway(pool: &mut Pool, address: &str, ending: Signal) -> bool {
+    let writers = spawn_gateway(pool, &["--threads", "1", "--timeout-ms", "60000"]);
+    let (mut writer, mut subscriber) = (Wire::connect(&writers), Wire::connect(address));
+    await_link(&mut writer, address);
+    subscriber.expect("SUBSCRIBE c => *3 ...");
+    assert_eq!(writer.pipeline(&["MULTI", "SET seat sold", "PUBLISH c sold", "EXEC"])[3], "*2 +OK :1");
+    assert_eq!(subscriber.reply(), "*3 $7 message $1 c $4 sold");
+    drop(writer);
+    let pid = pool.pid(&format!("gateway-{}", port(&writers)));
+    signal(pid, ending);
+    eventually("the gateway has ended", || !is_running(pid));
+    // This takes longer than the card of the one that has ended lasts.
+    let mut later = Wire::connect(address);
+    (0..2).for_each(|_| later.expect("CONFIG SET notify-keyspace-events K => +OK"));
+    later.call("PUBLISH c later");
+    !subscriber.is_closed()
+}
+
+/// It may have been between the commit of another write and its messages.
+#[test]
+fn the_death_of_a_gateway_whose_writes_have_messages_closes_their_subscribers() {
+    let (mut pool, [address]) = patient_pool(&[]);
+    assert!(!outlives_a_writers_gateway(&mut pool, &address, Signal::KILL));
+}
+
+/// A stall of the subscriber's gateway at that moment closes it too.
+#[test]
+fn a_gateway_that_is_stopped_closes_nobody() {
+    let (mut pool, [address]) = patient_pool(&[]);
+    eventually("a subscriber stays", || outlives_a_writers_gateway(&mut pool, &address, Signal::TERM));
 }
 
 /// The subscriber's gateway never sees the publisher's alive.
