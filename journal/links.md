@@ -32,7 +32,7 @@ The wait also orders messages that one client sends through different gateways, 
 ### Messages of a committed write
 
 A write whose messages were not confirmed first answered `UNKNOWN`. That lost the element of a pop. It is answered as done, and the follower makes up for it: a source that is gone after a silence of their link,
-or after a gap of the follower's own, closes its subscribers. A link that the other end has closed is taken for the end of a process, and closes nobody. So the death of a machine does close subscribers.
+or after a gap of the follower's own, closes its subscribers. A link that the other end has closed is taken for the end of a process. That closes nobody, unless [the source has warned of writes with messages](bugs/a-write-stands-without-its-messages.md). The death of a machine does close subscribers.
 Not covered: a subscriber that comes while the source is already cut off, and a link that is reset as its source is cut off. Both are closed when the source is back. Refusing such a source's writes would end the first, but cost keys whose boxes are in reach.
 
 ### No later message

@@ -1,0 +1,20 @@
+# A write stands without its messages, and their subscribers stay open
+
+**Found by** reading: the manual admitted it for a gateway that dies. The write that ends unknown was found while that was fixed.
+
+**How it showed.** A seat is sold in a transaction that publishes the sale, or has a keyspace event. Its gateway dies just after the commit. The seat is sold, and a subscriber neither hears of it nor is closed, so its view stays wrong.
+The same happened when the write ended `UNKNOWN` and had been applied.
+
+**Cause.** Messages are sent after the commit, and only if that is known. A follower took a link that the other end had closed for harmless, since nothing unsent had been answered.
+
+**Fix.** Before the first such write that a follower wants to hear of, its source warns it on their link, and waits for the acknowledgement. A follower that has been warned closes its subscribers if the source is gone without a farewell.
+A gateway that is stopped says farewell once its clients have left. A write that ends unknown closes the subscribers that want its messages, on every gateway.
+
+A flag on the card would have been simpler, but one death would then close the subscribers of all gateways, whatever they listen to. A notice before each commit would close the fewest, and cost each write a round trip.
+
+**What is left.** A subscriber may get other messages between the death and the moment when its gateway sees the link end. And a subscriber's machine that is paused with all its clocks may hand out later messages before it learns of a gap.
+The cure for that is a read of the boxes before each batch of messages, which was not tried.
+
+**Cost.** The kill of a gateway closes all subscribers of each gateway that it has warned. The first write with messages on each link runs twice, and waits for a round trip. Each write with messages copies their handles once.
+
+**Tests.** `the_death_of_a_gateway_whose_writes_have_messages_closes_their_subscribers` and `a_gateway_that_is_stopped_closes_nobody` on real processes, `a_write_that_ends_unknown_closes_those_who_want_its_events` in the simulator, and the mesh's own.
