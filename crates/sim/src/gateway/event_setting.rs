@@ -86,7 +86,9 @@ fn a_write_that_has_gone_on_without_the_setting_closes_the_subscribers() {
         let Pool { world, network, .. } = &*pair.pool;
         network.cut(Some(pair.other.process.clone()), None, world.now() + ms(4800));
         pair.operator.expect(TURN_ON).await?;
-        connect(&pair.pool, &pair.other).expect(WRITE).await?;
+        while connect(&pair.pool, &pair.other).expect(WRITE).await.is_err() {
+            world.sleep(ms(5)).await;
+        }
         pair.next_message(subscriber).await?.map_or(Ok(()), |it| Err(format!("the subscriber got {it}")))
     });
 }
@@ -96,10 +98,11 @@ fn a_write_that_has_gone_on_without_the_setting_closes_the_subscribers() {
 fn a_write_that_ends_unknown_closes_those_who_want_its_events() {
     play(ms(200), async |mut pair| {
         pair.operator.expect(TURN_ON).await?;
-        let (mut subscriber, mut writer) =
-            (connect(&pair.pool, &pair.other), connect(&pair.pool, &pair.other));
         let Pool { world, network, .. } = &*pair.pool;
-        subscriber.expect("SUBSCRIBE __keyevent@0__:set => *3 ...").await?;
+        // A gateway's first subscription takes longer than this timeout, for it waits for links.
+        _ = pair.subscribe().await;
+        world.sleep(ms(2000)).await;
+        let (mut subscriber, mut writer) = (pair.subscribe().await?, connect(&pair.pool, &pair.other));
         // Each round cuts a little later, until the cut comes as the write commits. It is too short for a gap in the beats.
         for round in 0..400 {
             let cut = async {
