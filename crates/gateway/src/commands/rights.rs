@@ -17,9 +17,6 @@ use crate::store::session::Session;
 use crate::users::catalogue::Category;
 use crate::users::{Context, Deed, Denial, Denials, Reason, Use, User, catalogue};
 
-const DATABASE_IN_DOUBT: Reply =
-    Reply::unavailable("a SELECT before this command was refused; nothing was changed, send both again");
-
 /// Whose script it is, and where it begins.
 pub struct Scope {
     pub database: Database,
@@ -37,9 +34,6 @@ pub fn admit(
     database: Database,
     context: impl Fn() -> Context,
 ) -> Result<Request, Reply> {
-    if session.doubts_database && request.uses_database() {
-        return Err(DATABASE_IN_DOUBT);
-    }
     databases::place(&mut request, database);
     check(session, &mut request, database, context)?;
     Ok(request)
@@ -203,7 +197,7 @@ fn uses(request: &Request) -> [Use; 2] {
 }
 
 impl Request {
-    fn uses_database(&self) -> bool {
+    pub fn uses_database(&self) -> bool {
         matches!(self.command.action, Action::Keyed { .. } | Action::Watch | Action::Keyspace(_))
     }
 }

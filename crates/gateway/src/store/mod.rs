@@ -163,13 +163,13 @@ pub struct Store {
     turn_began_at: Cell<Time>,
     /// How long it had waited for a place by then.
     turn_waited: Cell<Duration>,
-    /// A call of this turn found the pool unavailable.
-    turn_failed: Cell<bool>,
     /// This turn has begun a write.
     pub turn_wrote: Cell<bool>,
     /// A walk of the index makes many calls in one turn. If it went on after this, its client would send a pipeline
     /// again of which some has been applied.
     pub walk_until: Cell<Option<Time>>,
+    /// For the same reason, no call of this turn lasts beyond this.
+    pub calls_until: Cell<Option<Time>>,
     /// How long earlier turns that failed have held up the commands that are waiting.
     lost_time: Cell<Duration>,
     /// Present while the running commands are overdue: since when they have been.
@@ -186,9 +186,9 @@ impl Store {
             account: Rc::new(account),
             turn_began_at: Cell::default(),
             turn_waited: Cell::default(),
-            turn_failed: Cell::new(false),
             turn_wrote: Cell::new(false),
             walk_until: Cell::new(None),
+            calls_until: Cell::new(None),
             lost_time: Cell::default(),
             overdue_since: Cell::new(None),
             declines: Declines::default(),
@@ -198,8 +198,8 @@ impl Store {
     pub fn begin_turn(&self, now: Time, waited: Duration, overdue_since: Option<Time>) {
         self.turn_waited.set(waited);
         self.turn_began_at.set(now);
-        self.turn_failed.set(false);
         self.turn_wrote.set(false);
+        self.calls_until.set(None);
         self.overdue_since.set(overdue_since);
         self.declines.begin_turn();
     }
@@ -214,15 +214,17 @@ impl Store {
         (self.worker.budget.free_bytes() / 4).clamp(RESERVE_BYTES / 4, TURN_REPLY_BYTES_MAX)
     }
 
-    /// Returns whether the commands behind the turn have now been held up for long.
-    pub fn end_turn(&self, now: Time) -> bool {
-        let slow = self.is_slow(now);
-        if slow {
+    /// Returns whether the commands behind the turn have now been held up for long. It `has_failed` if one of its replies says so:
+    /// a speed-up that has come to nothing leaves no trace.
+    pub fn end_turn(&self, now: Time, has_failed: bool) -> bool {
+        let is_slow = self.is_slow(now, if has_failed { self.lost_time.get() } else { Duration::ZERO });
+        if is_slow {
             self.lost_time.take();
-        } else if self.turn_failed.get() {
+            self.overdue_since.update(|since| since.or(has_failed.then_some(now)));
+        } else if has_failed {
             self.lost_time.update(|lost| lost + (now - self.turn_began_at.get()));
         }
-        slow
+        is_slow
     }
 
     /// No command is waiting, so none has been held up.
@@ -231,8 +233,7 @@ impl Store {
     }
 
     /// Calls end a little before their timeout, so this allows less.
-    fn is_slow(&self, now: Time) -> bool {
-        let lost_before = if self.turn_failed.get() { self.lost_time.get() } else { Duration::ZERO };
+    fn is_slow(&self, now: Time, lost_before: Duration) -> bool {
         lost_before + self.turn_waited.get() + (now - self.turn_began_at.get()) >= self.worker.timeout * 3 / 4
     }
 
@@ -415,7 +416,10 @@ impl Store {
         let _permit = self.wait(began_at, self.worker.scan_pages.acquire(), OVERLOADED).await?;
         let call = self.begin_call(Access::Read, Some(began_at)).await?;
         let (next, keys) =
-            call.server.scan_share(share, cursor, count).await.map_err(|error| self.fail(error))?;
+            call.server.scan_share(share, cursor, count).await.map_err(|error| match error {
+                Error::Unavailable if self.is_cut_short(began_at) => WALK_TOO_LONG,
+                error => self.fail(error),
+            })?;
         self.charge(footprint_bytes(&keys))?;
         Ok((next, keys))
     }
@@ -658,7 +662,7 @@ impl Store {
             self.caller.wait().note_advance(now);
         }
         let (server, time_left) = match self.worker.server() {
-            Some(server) if waited_since.is_none() && self.time_spent().is_zero() && !self.is_overdue() => {
+            Some(server) if waited_since.is_none() && self.has_whole_timeout() => {
                 (server, self.worker.timeout)
             }
             _ => {
@@ -693,6 +697,15 @@ impl Store {
         Ok(time_left)
     }
 
+    fn has_whole_timeout(&self) -> bool {
+        self.time_spent().is_zero() && !self.is_overdue() && !self.is_cut_short(self.worker.recently())
+    }
+
+    /// Whether a call that `began_at` must end before its timeout, for its pipeline's sake.
+    fn is_cut_short(&self, began_at: Time) -> bool {
+        self.calls_until.get().is_some_and(|until| until < began_at + self.worker.timeout)
+    }
+
     /// What each call of this turn has lost of its timeout before it begins.
     fn time_spent(&self) -> Duration {
         self.turn_waited.get() + self.declines.time_lost()
@@ -705,7 +718,7 @@ impl Store {
             // However many are overdue, all have their answer within one more timeout.
             Some(since) => (began_at + timeout / OVERDUE_READ_DIVISOR).min(since + timeout),
         };
-        deadline.saturating_sub(self.worker.now())
+        deadline.min(self.calls_until.get().unwrap_or(Time::MAX)).saturating_sub(self.worker.now())
     }
 
     /// Waits for `event` as part of a call that began at `began_at`.
@@ -729,10 +742,7 @@ impl Store {
     pub fn fail(&self, error: impl Into<Reply>) -> Reply {
         let error = error.into();
         let now = self.worker.now();
-        if error.is_unavailable_or_unknown() && self.overdue_since.get().is_none() {
-            self.turn_failed.set(true);
-        }
-        if self.is_slow(now) {
+        if self.is_slow(now, Duration::ZERO) {
             self.overdue_since.update(|since| since.or(Some(now)));
         }
         if error == Error::Unavailable.into() && self.caller.wait().forbids_writes() {
