@@ -134,6 +134,10 @@ fn a_gateway_that_is_cut_off_together_with_one_box_gives_up_its_hash_slots() {
         for gateway in 0..GATEWAYS {
             cluster.cut(gateway, if gateway == victim { 0..2 } else { 2..3 });
         }
+        let (network, process) = (&cluster.pool.network, &cluster.gateways[victim].process);
+        for witness in &network.witnesses {
+            network.cut(Some(process.clone()), Some(witness.process()), fabric::Time::MAX);
+        }
         cluster.pool.world.sleep(ms(3000)).await;
         cluster.expect_homes(Some(victim)).await
     });

@@ -111,7 +111,7 @@ fn a_write_that_ends_unknown_closes_those_who_want_its_events() {
             };
             let (reply, ()) =
                 futures::future::join(writer.call(&format!("MSET a {round} b {round}")), cut).await;
-            world.sleep(ms(3000)).await;
+            world.sleep(ms(600)).await;
             let reply = reply?;
             if reply.starts_with("-UNKNOWN") {
                 return pair.next_message(subscriber).await?.map_or(Ok(()), |it| Err(format!("it got {it}")));
