@@ -13,6 +13,7 @@ mod deadlines;
 mod dialogue;
 mod event_setting;
 mod events;
+mod fields;
 mod given_up;
 mod handover;
 mod key_order;
