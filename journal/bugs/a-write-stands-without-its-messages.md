@@ -7,14 +7,14 @@ The same happened when the write ended `UNKNOWN` and had been applied.
 
 **Cause.** Messages are sent after the commit, and only if that is known. A follower took a link that the other end had closed for harmless, since nothing unsent had been answered.
 
-**Fix.** Before the first such write that a follower wants to hear of, its source warns it on their link, and waits for the acknowledgement. A follower that has been warned closes its subscribers if the source is gone without a farewell.
+**Fix.** Before the first such write for each of a follower's channels and patterns, its source warns it on their link, and waits for the acknowledgement. The follower closes the subscribers of those topics if the source is gone without a farewell.
 A gateway that is stopped says farewell once its clients have left. A write that ends unknown closes the subscribers that want its messages, on every gateway.
 
-A flag on the card would have been simpler, but one death would then close the subscribers of all gateways, whatever they listen to. A notice before each commit would close the fewest, and cost each write a round trip.
+A flag on the card would have been simpler, but one death would then close the subscribers of all gateways, whatever they listen to. One warning for each link was built first, and still closed a subscriber of `expired` beside one of `set`, which the check of the promises forbids. A notice before each commit would close the fewest, and cost each write a round trip.
 
 **What is left.** A subscriber may get other messages between the death and the moment when its gateway sees the link end. And a subscriber's machine that is paused with all its clocks may hand out later messages before it learns of a gap.
 The cure for that is a read of the boxes before each batch of messages, which was not tried.
 
-**Cost.** The kill of a gateway closes all subscribers of each gateway that it has warned. The first write with messages on each link runs twice, and waits for a round trip. Each write with messages copies their handles once.
+**Cost.** The kill of a gateway closes the subscribers of the topics that it has warned of, and the others on their gateways wait until its card is gone. The first write for each topic and link runs twice, and waits for a round trip. Each write with messages copies their handles once, and matches them twice.
 
 **Tests.** `the_death_of_a_gateway_whose_writes_have_messages_closes_their_subscribers` and `a_gateway_that_is_stopped_closes_nobody` on real processes, `a_write_that_ends_unknown_closes_those_who_want_its_events` in the simulator, and the mesh's own.

@@ -138,8 +138,9 @@ fn a_gateway_that_is_cut_off_together_with_one_box_gives_up_its_hash_slots() {
         for witness in &network.witnesses {
             network.cut(Some(process.clone()), Some(witness.process()), fabric::Time::MAX);
         }
-        cluster.pool.world.sleep(ms(3000)).await;
-        cluster.expect_homes(Some(victim)).await
+        cluster.pool.world.sleep(ms(6000)).await;
+        // The other two have a run of hash slots each.
+        cluster.expect(victim, "CLUSTER SLOTS", "*2").await
     });
 }
 

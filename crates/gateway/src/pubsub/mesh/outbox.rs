@@ -29,8 +29,8 @@ pub enum Note {
     Changed(#[serde(with = "whole")] Bytes),
     /// From a source: a write may stand without this message, or without any.
     Loss(Option<Message>),
-    /// From a source: its end may leave a write without messages that the follower wants.
-    Warning,
+    /// From a source: its end may leave a write without its messages for this topic.
+    Warning(Kind, #[serde(with = "whole")] Bytes),
     /// From a source: it will not.
     Farewell,
 }
@@ -39,11 +39,12 @@ impl Note {
     fn bytes(&self) -> usize {
         size_of::<Note>()
             + match self {
-                Note::Listeners(_, name, _) | Note::Awaits(name, _) | Note::Changed(name) => name.len(),
+                Note::Listeners(_, name, _)
+                | Note::Awaits(name, _)
+                | Note::Changed(name)
+                | Note::Warning(_, name) => name.len(),
                 Note::Message(message) | Note::Loss(Some(message)) => message.footprint_bytes(),
-                Note::Follows(_) | Note::Published(_) | Note::Loss(None) | Note::Warning | Note::Farewell => {
-                    0
-                }
+                Note::Follows(_) | Note::Published(_) | Note::Loss(None) | Note::Farewell => 0,
             }
     }
 }

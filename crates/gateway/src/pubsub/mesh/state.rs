@@ -82,8 +82,8 @@ struct Source {
     /// It may have answered for messages that have not come. Only its answer to the `probe` can show that it has not.
     may_owe: bool,
     probe: Option<Receipt>,
-    /// It may be between a write and its messages at any time. See [`losses`].
-    has_warned: bool,
+    /// By kind: the topics for which it may be between a write and its messages at any time. See [`losses`].
+    warned_of: [HashSet<Bytes>; 3],
 }
 
 /// Another gateway, as one that wants to hear from this one.
@@ -96,7 +96,9 @@ struct Follower {
     outbox: Outbox,
     /// Present once its link has broken.
     beats_lost: Option<u32>,
-    warning: Option<Receipt>,
+    /// By kind and topic.
+    warnings: [HashMap<Bytes, Receipt>; 3],
+    last_warning: Option<Receipt>,
 }
 
 impl Follower {
@@ -165,7 +167,9 @@ impl State {
 
     /// Whether, as of the last beat, no source can have answered for a message that the open subscribers lack.
     pub fn is_sure(&self) -> bool {
-        self.has_seen_all() && !self.sources.values().any(|source| source.has_published && source.may_owe)
+        self.has_seen_all()
+            && !self.lacks_a_writer()
+            && !self.sources.values().any(|source| source.has_published && source.may_owe)
     }
 
     /// Whether it has been without the roster for so long that nothing should wait for that.
@@ -227,6 +231,9 @@ impl State {
     }
 
     pub fn tell_sources(&mut self, note: &Note) {
+        if let Note::Listeners(kind, name, 0) = note {
+            self.sources.values_mut().for_each(|source| _ = source.warned_of[*kind as usize].remove(name));
+        }
         self.sources.values_mut().flat_map(|it| &mut it.outbox).for_each(|outbox| outbox.post(note.clone()));
     }
 
@@ -278,6 +285,7 @@ impl State {
             }
         }
         self.review_sources(now);
+        self.review_warnings();
         self.beaten_at = now;
         self.sources.retain(|_, source| source.peer.is_some() || source.is_being_dialled);
         self.review_followers();
@@ -366,7 +374,7 @@ impl State {
         match end {
             End::ToSource(id) => {
                 let source = self.sources.entry(id).or_default();
-                source.may_owe |= source.has_warned || source.outbox.as_ref().is_some_and(Outbox::is_silent);
+                source.may_owe |= source.outbox.as_ref().is_some_and(Outbox::is_silent);
                 (source.outbox, source.is_heard, source.is_being_dialled) = (None, false, false);
                 source.probe = None;
             }
@@ -426,8 +434,12 @@ impl State {
                     source.accounted_for += 1;
                     self.subscribers.close_for(lost.as_ref());
                 }
-                Note::Warning => source.has_warned = true,
-                Note::Farewell => source.has_warned = false,
+                Note::Warning(kind, name) => {
+                    if self.subscribers.topics.get(kind, &name).is_some() {
+                        source.warned_of[kind as usize].insert(name);
+                    }
+                }
+                Note::Farewell => source.warned_of = Default::default(),
                 Note::Changed(key) => changed.push(key),
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
@@ -440,7 +452,10 @@ impl State {
         let follower = self.followers.entry(number).or_default();
         for note in notes {
             match note {
-                Note::Listeners(kind, name, 0) => follower.topics.remove(kind, &name),
+                Note::Listeners(kind, name, 0) => {
+                    follower.topics.remove(kind, &name);
+                    follower.warnings[kind as usize].remove(&name);
+                }
                 Note::Listeners(kind, name, count) => *follower.topics.get_or_insert(kind, &name) = count,
                 Note::Awaits(key, false) => {
                     follower.keys.take(&key).iter().for_each(|key| self.awaited_elsewhere.remove(key))
@@ -457,7 +472,7 @@ impl State {
                     follower.outbox.post(Note::Published(self.published));
                 }
                 Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
-                Note::Loss(_) | Note::Warning | Note::Farewell => {}
+                Note::Loss(_) | Note::Warning(..) | Note::Farewell => {}
             }
         }
     }

@@ -134,6 +134,11 @@ impl Subscribers {
         mailboxes.for_each(|mailbox| mailbox.close(Gap::LinkLost));
     }
 
+    pub fn close_topic(&self, kind: Kind, name: &[u8]) {
+        let mailboxes = self.topics.get(kind, name).into_iter().flat_map(Mailboxes::values);
+        mailboxes.for_each(|mailbox| mailbox.close(Gap::LinkLost));
+    }
+
     pub fn close_all(&self) {
         self.mailboxes.values().for_each(|mailbox| mailbox.close(Gap::LinkLost));
     }

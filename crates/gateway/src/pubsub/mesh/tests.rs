@@ -136,14 +136,20 @@ fn a_source_that_dies_closes_nobody_but_one_out_of_reach_does() {
 fn a_source_that_has_committed_messages_closes_subscribers_unless_it_says_farewell() {
     for (says_farewell, outcome) in [(true, Ok(())), (false, Err(Gap::LinkLost))] {
         let mut pair = Pair::new();
+        let bystander = pair.follower.subscribers.mailboxes.entry(2).or_default().clone();
+        pair.follower.subscribers.add(2, Kind::Channel, &"other".into());
+        bystander.confirm();
         assert!(!pair.source.may_commit(&message("sold")), "the follower has not been warned");
         pair.exchange();
         assert!(pair.source.may_commit(&message("sold")));
         says_farewell.then(|| pair.source.say_farewell());
         pair.exchange();
         pair.cut();
+        pair.beats(1);
+        assert_eq!(pair.follower.is_sure(), says_farewell);
         pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
-        assert_eq!(pair.mailbox.check(), outcome);
+        assert_eq!([pair.mailbox.check(), bystander.check()], [outcome, Ok(())]);
+        assert!(pair.follower.is_sure());
     }
 }
 
