@@ -1,6 +1,7 @@
 //! What a gateway knows of the others, and what it does about their notes, links and cards. There is no I/O here.
 
 mod losses;
+mod trust;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use fabric::Time;
 use serde::{Deserialize, Serialize};
 
-use super::event_setting::{Edition, Trust};
+use self::trust::{Edition, Trust};
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
@@ -115,7 +116,7 @@ impl Follower {
 pub struct State {
     pub own: Contact,
     pub subscribers: Subscribers,
-    pub trust: Trust,
+    trust: Trust,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
     /// Its subscribers are closed once it has lacked the roster or a source for so many. No other gateway counts on that.
