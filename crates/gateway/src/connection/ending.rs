@@ -15,13 +15,14 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Connection;
-use crate::connection::intake::{ONE_PIECE_BYTES, QUIET_TIME};
+use crate::connection::intake::{Intake, ONE_PIECE_BYTES, QUIET_TIME};
 use crate::limits::backlog::Refused;
 use crate::patience::caller::Caller;
 use crate::patience::library::Library;
 use crate::patience::parting::Close;
 use crate::shared::{Departure, WORK_AFTER_STOP_MAX};
 use crate::store::Store;
+use crate::store::session::Muting;
 use crate::worker::Worker;
 
 /// This long after a stop, it is not waited for any more.
@@ -41,6 +42,13 @@ pub struct Stop {
     has_refused: bool,
 }
 
+/// What the connection has last told its [`Caller`], whose lock it would otherwise take in each turn.
+#[derive(Default)]
+pub struct Waiting {
+    has_waited: bool,
+    is_muted: bool,
+}
+
 /// Runs beside a connection. It must see the close before the client has acknowledged any later reply, which would hide
 /// when that came.
 pub async fn watch_for_close(caller: &Caller, worker: &Worker) -> ! {
@@ -57,6 +65,26 @@ fn note_close(caller: &Caller, worker: &Worker) {
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
+    /// Finds out whether the client [waits for its replies](crate::patience::parting). It must come before a turn's replies
+    /// are written, or the next command could be in the socket already.
+    pub(super) fn follow_waiting(&mut self) -> io::Result<()> {
+        let (caller, is_muted) = (&self.session.store.caller, self.session.muting != Muting::Nothing);
+        if std::mem::replace(&mut self.waiting.is_muted, is_muted) != is_muted {
+            caller.wait().note_muting(is_muted);
+        }
+        let Intake { input, backlog, .. } = &mut self.intake;
+        if !self.waiting.has_waited
+            && self.pipeline.is_empty()
+            && backlog.is_empty()
+            && input.is_between_requests()
+            && input.read().now_or_never().transpose()?.is_none()
+        {
+            self.waiting.has_waited = true;
+            caller.wait().note_all_answered();
+        }
+        Ok(())
+    }
+
     /// Comes before each step. Fails if the client is gone, and its commands must not run on.
     pub(super) fn follow_close(&mut self) -> io::Result<()> {
         let Store { caller, worker, .. } = &self.session.store;

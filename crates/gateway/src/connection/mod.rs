@@ -29,7 +29,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::admission::Admission;
 use self::answers::Turn;
-use self::ending::Stop;
+use self::ending::{Stop, Waiting};
 use self::feed::Feed;
 use self::input::{Input, PARSE_BYTES_MAX};
 use self::intake::{Intake, Replies, SOCKETS_BYTES_MAX, Taken};
@@ -80,6 +80,7 @@ struct Connection<R, W> {
     /// Since the last turn.
     waited_for_room: Duration,
     stop: Option<Stop>,
+    waiting: Waiting,
     admission: Admission,
     /// What the commands that are being refused by count are told, unless they have found no room.
     refusal: Option<Reply>,
@@ -116,6 +117,7 @@ pub async fn serve(
         taken: (now, 0),
         waited_for_room: Duration::ZERO,
         stop: None,
+        waiting: Waiting::default(),
         admission: Admission::after(waited_at_door),
         refusal: None,
         lead: Lead::default(),
@@ -322,6 +324,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// Comes once a turn's replies are in the output.
     async fn end_turn(&mut self) -> io::Result<()> {
         self.waited_for_room = Duration::ZERO;
+        self.follow_waiting()?;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now) {
@@ -376,13 +379,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };
-        // This is polled only if there is nothing to read.
-        let rest = async {
-            if is_lull {
-                caller.wait().note_idle(worker.recently());
-            }
-            until(must_look_again).await
-        };
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
         let read =
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
@@ -393,7 +389,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             read = read => read?,
             () = account.eviction() => {}
             () = feed.news(unsent_bytes) => {}
-            () = rest => {}
+            () = until(must_look_again) => {}
         }
         fabric::tcp::expect_more();
         if !self.pipeline.is_empty() {

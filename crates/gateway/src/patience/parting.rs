@@ -1,22 +1,24 @@
 //! What a client's close means for the commands that it leaves behind.
 //!
-//! A client that has waited and then closes has **given up**. It may write something newer by another way, so its
-//! writes must not go on. But some clients close without waiting, and Redis runs their commands. Two kinds of close
-//! show that: one that comes together with the commands, and a half-close that ends a long stream, as with `nc -N`.
-//! Every other close counts as giving up.
+//! A client that has ever waited for a reply **gives up** by closing, however soon. It may write something newer by another
+//! way, so its writes must not go on. It has waited if it has sent more after all its commands had been answered.
 //!
-//! Neither kind proves that the client still wants its writes, and a socket shows nothing more until a reply is reset. So they
-//! go on only for as long as nothing holds them up, be it a pause of the gateway or a slow pool.
+//! A client that takes no replies has its commands run, as in Redis. So has one that sends all that it has and closes, as
+//! `nc -N` does. But a client may also be waiting for its very first replies, and only the time shows that. So those
+//! commands run on only if the close comes together with them, or is a half-close that ends a long stream.
+//!
+//! Such a stream may be that of a client which always has some commands under way, and a socket shows nothing more until a
+//! reply is reset. So it goes on only for as long as nothing holds it up, be it a pause of the gateway or a slow pool.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use fabric::Time;
 
-/// Nobody gives up sooner.
+/// A client that sends all that it has and closes takes no longer for that.
 pub const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 
-/// How long the commands of a client that has closed may stand still. A call that meets a failed box needs less.
+/// How long a stream that has ended may stand still. A call that meets a failed box needs less.
 const STANDSTILL_MAX: Duration = Duration::from_millis(250);
 
 /// What a socket shows of its client's close. Where the time is not known, this has the latest that it may be.
@@ -44,9 +46,11 @@ enum Parting {
 
 /// One client's wait for its replies.
 pub struct Wait {
-    /// Its present commands came after this.
-    idle_since: Time,
-    /// The earliest that they may have come, once one has been seen.
+    /// All its commands were once answered before it had sent another. So it has waited for any reply that it is still owed.
+    has_waited: bool,
+    /// It has asked for no replies.
+    is_muted: bool,
+    /// The earliest that its first command may have come, once that has been seen.
     began_at: Option<Time>,
     /// When it was last given a reply, or began to wait for one.
     answered_at: Time,
@@ -54,6 +58,8 @@ pub struct Wait {
     in_lobby: Range<Time>,
     /// After a close before this, its writes are too old however it has parted.
     held_up_until: Time,
+    /// The same, if that close has ended a stream.
+    stood_still_until: Time,
     /// When its commands last got on.
     advanced_at: Time,
     parting: Option<(Parting, Time)>,
@@ -61,14 +67,15 @@ pub struct Wait {
 
 impl Wait {
     pub fn new(in_lobby: Range<Time>) -> Wait {
-        let idle_since = in_lobby.start;
         Wait {
-            idle_since,
+            has_waited: false,
+            is_muted: false,
             began_at: None,
-            answered_at: idle_since,
+            answered_at: in_lobby.start,
+            advanced_at: in_lobby.start,
             in_lobby,
             held_up_until: Time::ZERO,
-            advanced_at: idle_since,
+            stood_still_until: Time::ZERO,
             parting: None,
         }
     }
@@ -80,7 +87,7 @@ impl Wait {
         }
         let unseen = [&stall, &self.in_lobby].into_iter().filter(|unseen| at < unseen.end + CLOSE_DELAY_MAX);
         let earliest = unseen.map(|unseen| at.saturating_sub(unseen.end - unseen.start).max(unseen.start));
-        self.answered_at = earliest.fold(at, Time::min).max(self.idle_since);
+        self.answered_at = earliest.fold(at, Time::min).max(self.in_lobby.start);
         self.began_at = Some(self.answered_at);
     }
 
@@ -100,18 +107,21 @@ impl Wait {
         self.advanced_at = now;
     }
 
-    /// Ends its writes for good, if they have stood still for too long since a close, which may not have been seen yet.
+    /// Ends a stream's writes for good, if they have stood still for too long since a close, which may not have been seen yet.
     pub fn note_time(&mut self, now: Time) {
         if now >= self.advanced_at + STANDSTILL_MAX {
-            self.note_hold_up(now - STANDSTILL_MAX);
+            self.stood_still_until = self.stood_still_until.max(now - STANDSTILL_MAX);
         }
     }
 
-    /// Every command has been answered, and the socket is empty.
-    pub fn note_idle(&mut self, now: Time) {
-        if self.began_at.take().is_some() {
-            self.idle_since = now;
-        }
+    /// The last reply is about to be written, and the socket is empty.
+    pub fn note_all_answered(&mut self) {
+        self.has_waited = true;
+    }
+
+    /// Whether the replies to its next commands are left out.
+    pub fn note_muting(&mut self, is_muted: bool) {
+        self.is_muted = is_muted;
     }
 
     /// Its commands have been held up for about a timeout. That goes for those too which it sends `until` then.
@@ -134,7 +144,7 @@ impl Wait {
 
     fn judge(&self, close: Close) -> Parting {
         let is_soon_after = |time: Time| close.at < time + CLOSE_DELAY_MAX;
-        if close.after_last_byte >= CLOSE_DELAY_MAX {
+        if self.has_waited || close.after_last_byte >= CLOSE_DELAY_MAX {
             Parting::GaveUp
         } else if self.began_at.is_some_and(is_soon_after) {
             Parting::AtOnce
@@ -150,11 +160,14 @@ impl Wait {
     }
 
     pub fn has_given_up(&self) -> bool {
-        matches!(self.parting, Some((Parting::GaveUp, _)))
+        matches!(self.parting, Some((Parting::GaveUp, _))) && !self.is_muted
     }
 
     pub fn forbids_writes(&self) -> bool {
-        self.parting.is_some_and(|(parting, at)| parting == Parting::GaveUp || at < self.held_up_until)
+        let Some((parting, at)) = self.parting else { return false };
+        let has_stood_still =
+            parting == Parting::EndOfStream && at < self.stood_still_until && !self.is_muted;
+        self.has_given_up() || has_stood_still || at < self.held_up_until
     }
 }
 
@@ -185,7 +198,20 @@ mod tests {
     }
 
     #[test]
-    fn a_client_that_has_waited_has_given_up_whatever_it_has_sent_last() {
+    fn a_client_that_has_ever_waited_gives_up_by_any_close_unless_it_takes_no_replies() {
+        for (close, is_muted) in [half_close(1000, 0), Close::seen_at(ms(1010))]
+            .into_iter()
+            .flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut wait = waiting();
+            wait.note_all_answered();
+            wait.note_muting(is_muted);
+            assert_eq!(gives_up(wait, close), !is_muted);
+        }
+    }
+
+    #[test]
+    fn a_client_that_waits_for_its_first_reply_has_given_up_whatever_it_has_sent_last() {
         assert!(!gives_up(waiting(), half_close(1010, 10)));
         assert!(!gives_up(waiting(), Close::seen_at(ms(1010))));
         assert!(gives_up(waiting(), half_close(1200, 200)));
@@ -204,7 +230,7 @@ mod tests {
     }
 
     #[test]
-    fn commands_may_be_as_old_as_a_stall_but_no_older_than_the_last_reply() {
+    fn commands_may_be_as_old_as_a_stall_but_no_older_than_their_connection() {
         for (idle_since_ms, has_given_up) in [(500, true), (1390, false)] {
             let mut wait = Wait::new(ms(idle_since_ms)..ms(idle_since_ms));
             wait.note_close(half_close(1400, 0), ms(1000)..ms(1600));
@@ -216,9 +242,10 @@ mod tests {
     }
 
     #[test]
-    fn writes_that_stand_still_after_a_close_end_for_good_unless_the_client_has_kept_them_waiting() {
+    fn a_stream_that_stands_still_after_its_close_ends_for_good_unless_the_client_has_kept_it_waiting() {
         let mut wait = waiting();
-        wait.note_close(half_close(1000, 0), NO_STALL);
+        wait.note_reply(ms(1090));
+        wait.note_close(half_close(1100, 0), NO_STALL);
         [1200, 1400].into_iter().for_each(|at_ms| wait.note_advance(ms(at_ms)));
         wait.note_slow_reader(ms(5000));
         wait.note_time(ms(5200));

@@ -19,8 +19,8 @@ use crate::recipe::{Recipe, ms};
 use crate::run::run;
 
 /// Well under the timeout, so nothing is overdue.
-const HOLD_UP: Duration = Duration::from_millis(600);
-const CLIENT_TIMEOUT: Duration = Duration::from_millis(200);
+pub(super) const HOLD_UP: Duration = Duration::from_millis(600);
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_millis(200);
 const NEWER: &str = "1000";
 
 /// One of each way that a write can take. Each `#` is the number of the case.
@@ -36,11 +36,11 @@ const WRITES: [&str; 9] = [
     "MULTI\r\nINCR other#\r\nINCR k#\r\nEXEC",
 ];
 
-fn play(threads: usize, script: impl Script) {
+pub(super) fn play(threads: usize, script: impl Script) {
     play_on_seeds(3, threads, script);
 }
 
-fn play_on_seeds(seeds: u64, threads: usize, script: impl Script) {
+pub(super) fn play_on_seeds(seeds: u64, threads: usize, script: impl Script) {
     crate::scenarios::on_seeds(seeds, &|seed, traced| {
         let world = World::new(seed, traced);
         let mut recipe = Recipe {
@@ -65,7 +65,7 @@ fn play_on_seeds(seeds: u64, threads: usize, script: impl Script) {
 }
 
 impl Scene {
-    fn dial_thread(&self, thread: usize) -> Client {
+    pub(super) fn dial_thread(&self, thread: usize) -> Client {
         self.connections_made.update(|count| count + 1);
         let service = &self.threads.borrow()[thread].service;
         Client::connect(&self.pool.world, service, self.connections_made.get(), SOCKET_BYTES)
@@ -75,7 +75,7 @@ impl Scene {
         self.dial_thread(self.threads_per_gateway).pipeline(&[command]).await.remove(0)
     }
 
-    fn first_gateway(&self) -> Vec<Rc<Process>> {
+    pub(super) fn first_gateway(&self) -> Vec<Rc<Process>> {
         self.threads.borrow()[..self.threads_per_gateway].iter().map(|it| it.process.clone()).collect()
     }
 
@@ -170,8 +170,8 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
     }
 }
 
-/// The close follows a command at once, so it may be that of a script which counts on its write. It may also be that of a
-/// program which was cancelled, or whose oldest command has timed out. Then the gateway stalls, or its links do.
+/// The close follows a command at once, as that of a program which was cancelled, or whose oldest command has timed out.
+/// Then the gateway stalls, or its links do.
 #[test]
 fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
     let stalls: [fn(&Pool, &Rc<Process>); 2] =
@@ -190,6 +190,8 @@ fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
                     for _ in 0..59 {
                         client.reply().await.unwrap();
                     }
+                } else {
+                    client.pipeline(&["PING".into()]).await;
                 }
                 client.send(&format!("{write}\r\n")).await?;
                 // A full close looks like this until a reply is reset.
@@ -206,6 +208,66 @@ fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
             Ok(())
         });
     }
+}
+
+/// Nothing fails, and nothing is slow but the way to the boxes.
+#[test]
+fn a_client_that_has_ever_waited_gives_up_by_closing_however_soon() {
+    for (threads, last_words) in [(1, ""), (3, ""), (1, "QUIT\r\n")] {
+        play(threads, async move |scene: Scene| {
+            let world = &scene.pool.world;
+            scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+            for (after_ms, greeting) in [(0, "PING"), (1, "GET other"), (20, "SET other 1"), (45, "PING")] {
+                let mut client = scene.dial_thread(0);
+                client.pipeline(&[greeting.into()]).await;
+                client
+                    .send(&String::from_iter((0..10).map(|it| format!("SET k{after_ms}:{it} 1\r\n"))))
+                    .await?;
+                world.sleep(ms(after_ms)).await;
+                if !last_words.is_empty() {
+                    client.send(last_words).await?;
+                }
+                // A full close looks like this until a reply is reset.
+                client.0.shutdown().await.unwrap();
+                assert_eq!(scene.ask_other_gateway(format!("SET k{after_ms}:9 {NEWER}")).await, "+OK");
+                world.sleep(HOLD_UP).await;
+                let found = scene.ask_other_gateway(format!("GET k{after_ms}:9")).await;
+                if found != NEWER {
+                    return Err(format!("a close after {after_ms} ms has left {found}"));
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+/// One sends all that it has and closes. The other has waited before, and closes late, but wants no replies.
+#[test]
+fn a_client_that_does_not_wait_has_its_commands_run_after_a_stall_too() {
+    play(1, async |scene: Scene| {
+        let world = &scene.pool.world;
+        scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        for (key, is_muted) in [("sent", false), ("muted", true)] {
+            let (mut client, writes) =
+                (scene.dial_thread(0), format!("INCR {key}\r\nINCR other\r\n").repeat(5));
+            if is_muted {
+                client.pipeline(&["PING".into()]).await;
+                client.send(&format!("CLIENT REPLY OFF\r\n{writes}")).await?;
+                world.sleep(ms(1)).await;
+                pause(&scene.pool, &scene.first_gateway()[0]);
+                world.sleep(CLIENT_TIMEOUT).await;
+                client.0.shutdown().await.unwrap();
+            } else {
+                client.send(&writes).await?;
+                client.0.shutdown().await.unwrap();
+                world.sleep(ms(1)).await;
+                pause(&scene.pool, &scene.first_gateway()[0]);
+            }
+            world.sleep(HOLD_UP * 2).await;
+            assert_eq!(scene.ask_other_gateway(format!("GET {key}")).await, "5", "{key}");
+        }
+        Ok(())
+    });
 }
 
 /// Only the thread that makes the write can see the close, for the one that has the connection is paused.

@@ -249,7 +249,9 @@ fn a_stop_leaves_a_new_request_unanswered_and_unapplied() {
 #[test]
 fn a_long_pipeline_stops_when_its_client_gives_up_and_at_the_latest_a_timeout_after_it_came() {
     for (wait_ms, end_ms) in [(600, 900), (70, 200), (120, 250), (0, 2200)] {
-        play(async move |scene, mut client| {
+        play(async move |scene, _| {
+            // Any close would stop one that has waited before.
+            let mut client = scene.dial();
             scene.delay_frames(ms(5));
             client.send(&"INCR a\r\nINCR b\r\n".repeat(1500)).await?;
             scene.pool.world.sleep(ms(wait_ms)).await;
@@ -277,8 +279,9 @@ fn a_pipeline_whose_client_has_gone_during_a_pause_does_not_run_on() {
 }
 
 #[test]
-fn a_short_pipeline_runs_to_its_end_though_its_client_has_left() {
-    play(async |scene, mut client| {
+fn a_short_pipeline_runs_to_its_end_though_its_client_has_left_without_ever_waiting() {
+    play(async |scene, _| {
+        let mut client = scene.dial();
         scene.delay_frames(ms(1));
         client.send(&"INCR a\r\nINCR b\r\n".repeat(150)).await?;
         drop(client);
@@ -372,6 +375,10 @@ fn a_long_walk_behind_a_write_ends_in_time_though_the_pipeline_comes_in_two_piec
 fn a_walk_ends_when_its_client_gives_up_but_not_if_that_has_closed_its_side_at_once() {
     for (wait_ms, is_given_up) in [(1000, true), (0, false)] {
         play_with(with_large_index, async move |scene, mut client| {
+            if !is_given_up {
+                // This one has never waited.
+                client = scene.dial();
+            }
             scene.delay_frames(ms(100));
             client.send("DBSIZE\r\nDBSIZE\r\n").await?;
             scene.pool.world.sleep(ms(wait_ms)).await;
