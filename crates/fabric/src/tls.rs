@@ -14,6 +14,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls;
+pub use tokio_rustls::server::TlsStream as ServerStream;
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::directory::create_directory;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fabric::tcp::{AcceptedSocket, Peering, StrangerBudget, accept_strangers};
+use fabric::tcp::{AcceptedSocket, Peering, StrangerBudget, Stream, accept_strangers};
 use fabric::tls::TlsAcceptor;
 use fabric::{PoolFile, TlsFiles};
 use rustix::process::{Resource, getrlimit};
@@ -29,6 +29,7 @@ use crate::limits::guesses::Guesses;
 use crate::listen::lobby::{Admitted, Lobby, STRANGER_BYTES_MAX, STRANGER_TIME_MAX};
 use crate::listen::service::Service;
 use crate::listen::socket::Place;
+use crate::listen::tls::Tls;
 use crate::pubsub::mesh::{Mesh, links};
 use crate::shared::{Shared, THREAD_MEMORY_BYTES_MIN, ThreadMemory};
 use crate::stats::meters::Meters;
@@ -230,17 +231,16 @@ fn serve_thread(
                 let waited = waiting_since.elapsed();
                 match socket.attach() {
                     Ok(mut attached) => {
-                        let has_tls = matches!(attached, AcceptedSocket::Tls(_));
-                        let place =
-                            Place { socket: attached.socket().clone(), has_tls, _seat: seat, _load: load };
-                        service.accept(
-                            id,
-                            peer.to_string(),
-                            place,
-                            attached.into_stream(),
-                            unanswered,
-                            waited,
-                        );
+                        let socket = attached.socket().clone();
+                        let (stream, tls): (Box<dyn Stream>, _) = match attached {
+                            AcceptedSocket::Plain(stream) => (Box::new(stream), None),
+                            AcceptedSocket::Tls(stream) => {
+                                let tls = Tls::new(*stream);
+                                (Box::new(tls.clone()), Some(tls))
+                            }
+                        };
+                        let place = Place { socket, tls, _seat: seat, _load: load };
+                        service.accept(id, peer.to_string(), place, stream, unanswered, waited);
                     }
                     Err(error) => tracing::warn!(%peer, %error, "cannot take a connection"),
                 }

@@ -4,3 +4,4 @@ pub(crate) mod listener;
 pub(crate) mod lobby;
 pub(crate) mod service;
 pub(crate) mod socket;
+pub(crate) mod tls;

@@ -5,17 +5,18 @@
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use fabric::Time;
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, select};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::listen::tls::Tls;
 use crate::patience::caller::Delivery;
 use crate::patience::parting::Close;
 use crate::shared::Seat;
@@ -31,7 +32,7 @@ pub struct Socket(Arc<TcpStream>);
 /// A client's place at the gateway.
 pub struct Place {
     pub socket: Socket,
-    pub has_tls: bool,
+    pub tls: Option<Tls<Socket>>,
     pub _seat: Seat,
     /// Counts it among its thread's connections.
     pub _load: Arc<()>,
@@ -130,18 +131,26 @@ impl Delivery for Place {
         let ago_ms = match info.tcpi_state {
             HALF_CLOSED => info.tcpi_last_ack_recv,
             RESET => 0,
+            _ if self.has_taken_leave() => info.tcpi_last_data_recv,
             _ => return None,
         };
         Some(Close {
             at: now.saturating_sub(Duration::from_millis(ago_ms.into())),
             after_last_byte: Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(ago_ms).into()),
-            may_end_stream: info.tcpi_state == HALF_CLOSED && !self.has_tls,
+            may_end_stream: info.tcpi_state == HALF_CLOSED && self.tls.is_none(),
         })
     }
 
     fn closed(&self) -> LocalBoxFuture<'_, ()> {
         // The event loop does not ask for urgent data. So this interest is met by a close, and not by bytes.
-        self.socket.0.ready(Interest::PRIORITY).map(drop).boxed_local()
+        let closed = self.socket.0.ready(Interest::PRIORITY).map(drop);
+        let Some(tls) = &self.tls else { return closed.boxed_local() };
+        // The farewell is polled first, so that it knows the task from the start.
+        async { drop(select(pin!(tls.farewell()), pin!(closed)).await) }.boxed_local()
+    }
+
+    fn has_taken_leave(&self) -> bool {
+        self.tls.as_ref().is_some_and(Tls::has_taken_leave)
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -27,6 +27,11 @@ pub trait Delivery: Send + Sync {
     /// Ends soon after that has come.
     fn closed(&self) -> LocalBoxFuture<'_, ()>;
 
+    /// Whether the client has ended its stream in a way that its socket does not show. That is a close too.
+    fn has_taken_leave(&self) -> bool {
+        false
+    }
+
     /// With this, one system call shows which of many clients have closed.
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 }
@@ -76,7 +81,8 @@ impl Lookout {
         let has_polled =
             polled.len() == callers.len() && poll(&mut polled, Some(&Timespec::default())).is_ok();
         for (index, caller) in callers.iter().enumerate() {
-            let is_open = has_polled && polled[index].revents().is_empty();
+            let is_open =
+                has_polled && polled[index].revents().is_empty() && !caller.delivery.has_taken_leave();
             if !is_open && let Some(close) = caller.delivery.close(self.host.now()) {
                 let mut wait = caller.wait();
                 // Its own thread has seen the command, and has allowed for its stalls then.

@@ -38,11 +38,21 @@ impl Link {
 
     /// Closes the sending side. Over TLS it takes leave first, as Go, Java and Node do.
     pub fn close_side(&mut self) {
-        if let Link::Tls(stream) = self {
-            stream.conn.send_close_notify();
-            stream.flush().unwrap();
+        if let Link::Tls(_) = self {
+            self.take_leave();
         }
         self.shutdown(Shutdown::Write).unwrap();
+    }
+
+    /// Ends the stream. Over TLS the socket stays open, as with Python's `asyncio`.
+    pub fn take_leave(&mut self) {
+        match self {
+            Link::Plain(socket) => socket.shutdown(Shutdown::Write).unwrap(),
+            Link::Tls(stream) => {
+                stream.conn.send_close_notify();
+                stream.flush().unwrap();
+            }
+        }
     }
 }
 

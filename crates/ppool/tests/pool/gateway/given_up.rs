@@ -22,16 +22,30 @@ const WRITES: [&str; 7] = [
     "FLUSHALL",
 ];
 
-const WAYS_TO_LEAVE: [fn(Wire); 4] = [
-    drop,
-    |mut wire| wire.0.get_mut().close_side(),
+/// Each returns the connection if its socket stays open.
+const WAYS_TO_LEAVE: [fn(Wire) -> Option<Wire>; 5] = [
+    |_| None,
+    |mut wire| {
+        wire.0.get_mut().close_side();
+        None
+    },
     // As Jedis does.
-    |wire| socket2::SockRef::from(&**wire.0.get_ref()).set_linger(Some(Duration::ZERO)).unwrap(),
-    |mut wire| wire.send("QUIT\r\n").unwrap(),
+    |wire| {
+        socket2::SockRef::from(&**wire.0.get_ref()).set_linger(Some(Duration::ZERO)).unwrap();
+        None
+    },
+    |mut wire| {
+        wire.send("QUIT\r\n").unwrap();
+        None
+    },
+    |mut wire| {
+        wire.0.get_mut().take_leave();
+        Some(wire)
+    },
 ];
 
 /// No command is overdue, for the timeout is long. Each client gives up while `frozen` names the nodes that are.
-fn give_up(transport: Transport, frozen: fn(&str) -> Vec<&str>) {
+fn give_up(transport: Transport, client_timeout: Duration, frozen: fn(&str) -> Vec<&str>) {
     let mut pool = Pool::start(&[]);
     let flags = ["--timeout-ms", "60000", "--threads", "3", "--allow-flush"];
     let gateway = transport.spawn_gateway(&mut pool, &flags);
@@ -46,8 +60,9 @@ fn give_up(transport: Transport, frozen: fn(&str) -> Vec<&str>) {
     for (number, (client, (write, _))) in clients.iter_mut().zip(&cases).enumerate() {
         client.send(&(write.replace('#', &number.to_string()) + "\r\n")).unwrap();
     }
-    thread::sleep(CLIENT_TIMEOUT);
-    clients.into_iter().zip(&cases).for_each(|(client, (_, leave))| leave(client));
+    thread::sleep(client_timeout);
+    let _open =
+        Vec::from_iter(clients.into_iter().zip(&cases).filter_map(|(client, (_, leave))| leave(client)));
     frozen(&gateway.name).iter().for_each(|name| pool.thaw(name));
 
     eventually("their connections have ended", || onlooker.call("CLIENT LIST").matches("addr=").count() == 1);
@@ -58,14 +73,33 @@ fn give_up(transport: Transport, frozen: fn(&str) -> Vec<&str>) {
 }
 
 fn no_write_lands_that_was_given_up_during_a_short_pause(transport: Transport) {
-    give_up(transport, |gateway| vec![gateway]);
+    give_up(transport, CLIENT_TIMEOUT, |gateway| vec![gateway]);
+}
+
+fn no_write_lands_that_was_given_up_at_once(transport: Transport) {
+    give_up(transport, Duration::ZERO, |gateway| vec![gateway]);
+}
+
+fn nothing_is_popped_for_a_client_that_has_taken_leave(transport: Transport) {
+    let mut pool = Pool::start(&[]);
+    let gateway = transport.spawn_gateway(&mut pool, &[]);
+    let (mut waiter, mut pusher) = (gateway.connect(), gateway.connect());
+    waiter.expect("PING => +PONG");
+    waiter.send("BLPOP jobs 0\r\n").unwrap();
+    eventually("it waits", || pusher.call("INFO clients").contains("blocked_clients:1"));
+    waiter.0.get_mut().take_leave();
+    pusher.expect("RPUSH jobs job => :1");
+    eventually("its connection has ended", || pusher.call("CLIENT LIST").matches("addr=").count() == 1);
+    pusher.expect("LLEN jobs => :1");
 }
 
 fn no_write_lands_that_was_given_up_while_the_boxes_were_slow(transport: Transport) {
-    give_up(transport, |_| BOXES.into());
+    give_up(transport, CLIENT_TIMEOUT, |_| BOXES.into());
 }
 
 with_and_without_tls!(
+    no_write_lands_that_was_given_up_at_once,
+    nothing_is_popped_for_a_client_that_has_taken_leave,
     no_write_lands_that_was_given_up_during_a_short_pause,
     no_write_lands_that_was_given_up_while_the_boxes_were_slow,
 );
