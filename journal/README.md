@@ -71,6 +71,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [How much of a pipeline may run at once](pipelines.md)
 - [Which clients may wait for a long pipeline](patience.md)
 - [No write leaves for a client that has given up](given-up-writes.md)
+- [A command that changes nothing makes a given-up write lose](superseding.md)
 - [A gateway's limits on memory, strangers and lateness](gateway-limits.md)
 - [Scripts that stall nobody](scripts.md)
 - [Functions, and caches in clients](functions-and-tracking.md)

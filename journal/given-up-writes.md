@@ -67,5 +67,5 @@ The looks for a close at a connection's start, after each read that followed a p
 
 ## What is left
 
-[The known issues](../docs/known-issues.md#lost-data-and-wrong-answers) list it. A close that is still in the network cannot be told from a client that waits. A thread notices a stall only by a late tick, so one of under 0.3 s may go unseen.
-A command that changes nothing, such as a `DEL` of an absent key, makes no swap lose.
+A close that is still in the network cannot be told from a client that waits.
+[A later change](superseding.md) took the 50 ms from connections that have waited, replaced the lapse of posts, gave the library the rule for absorbing, and made a command that changes nothing swap too.

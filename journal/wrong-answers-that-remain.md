@@ -23,7 +23,7 @@ The window can be made smaller, at the price of refusing such scripts beside any
 
 **A snapshot of a virtual machine, and a paused server.** A counter for each lease would end it: see [the race](a-pass-lasts-one-step.md#what-is-left). It changes the check of every write beside a dead box, and the model of witnesses.
 
-**A given-up write behind a command that changed nothing.** If a `DEL` of an absent key swapped too, the older swap would lose. Every failed `SET NX` would then write, and a race for one seat would be 300 writes where it is one.
+**A given-up write behind a command that changed nothing** ([since fixed](superseding.md): a failed condition stays a read). If a `DEL` of an absent key swapped too, the older swap would lose. Every failed `SET NX` would then write, and a race for one seat would be 300 writes where it is one.
 
 **A pause of under 0.3 s that hides a client's wait.** The kernel can stamp each packet with its arrival (`SO_TIMESTAMPING`), but it keeps only the last stamp of segments that it has joined, which is the case in question.
 

@@ -9,11 +9,12 @@
 //! reply      value 8 | seq 7, code 1 | checksum 8
 //! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and crowd 1 | seq 4
 //! thanks     number 8 | checksum 8                                      one for each lease slot
-//! log        receipts 2 | zero 2 | last used 4 | since 8 | receipts
+//! log        receipts 2 | overwritten 2 | last used 4 | since 8 | receipts
 //! receipt    pen 8 | seq 8 | value 8 | number 4 | slot 2 | code 1 | second 1
 //! ```
 //!
-//! The pen of an order is its letter's, plus its place there.
+//! The pen of an order is its letter's, plus its place there. A log counts the last overwrite back from the state after its own,
+//! and zero stands for none.
 
 use std::ops::Range;
 
@@ -62,8 +63,11 @@ impl PostLog {
         PostLog::FIXED_BYTES + receipts * PostLog::RECEIPT_BYTES
     }
 
-    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        out.put_u32_le(self.log.receipts.len() as u32);
+    /// For the state with this `seq`. An overwrite that is too long ago is moved forward, beyond any post's window still.
+    pub(crate) fn encode(&self, seq: u64, out: &mut Vec<u8>) {
+        out.put_u16_le(self.log.receipts.len() as u16);
+        let distance = seq.saturating_sub(self.log.overwritten).saturating_add(1);
+        out.put_u16_le(if self.log.overwritten == 0 { 0 } else { distance.try_into().unwrap_or(u16::MAX) });
         out.put_u32_le(self.used_at_s);
         out.put_u64_le(self.log.since);
         for &Receipt { pen, number, seq, body: Slip { outcome, slot, second } } in &self.log.receipts {
@@ -75,15 +79,17 @@ impl PostLog {
     }
 
     /// `bytes` must have passed their checksum.
-    pub(crate) fn decode(bytes: &mut &[u8]) -> PostLog {
-        let (count, used_at_s, since) = (bytes.get_u32_le() as u16, bytes.get_u32_le(), bytes.get_u64_le());
+    pub(crate) fn decode(seq: u64, bytes: &mut &[u8]) -> PostLog {
+        let (count, distance) = (bytes.get_u16_le(), u64::from(bytes.get_u16_le()));
+        let overwritten = distance.checked_sub(1).map_or(0, |back| seq.saturating_sub(back));
+        let (used_at_s, since) = (bytes.get_u32_le(), bytes.get_u64_le());
         let receipt = |_| {
             let (pen, seq, value) = (bytes.get_u64_le(), bytes.get_u64_le(), bytes.get_i64_le());
             let (number, slot, code) = (bytes.get_u32_le(), bytes.get_u16_le(), bytes.get_u8());
             let body = Slip { outcome: Outcome { code, value }, slot, second: bytes.get_u8() };
             Receipt { pen, number, seq, body }
         };
-        PostLog { log: Log { since, receipts: (0..count).map(receipt).collect() }, used_at_s }
+        PostLog { log: Log { since, overwritten, receipts: (0..count).map(receipt).collect() }, used_at_s }
     }
 }
 

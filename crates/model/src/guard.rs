@@ -8,6 +8,7 @@
 //! Each call must take effect at one instant, and what it is told of the time must be true then. So nothing that is known to
 //! have happened before the hour may come after something that is known to have happened after it.
 
+use protocol::give_up::may_absorb;
 use protocol::guard::{Guard, Next, Run};
 use protocol::{Rank, View};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -87,13 +88,13 @@ enum Action {
 
 struct Guards(Option<Flaw>);
 
+fn rank((view, place): (u8, usize)) -> Rank {
+    Rank { view: View { number: view.into(), ..View::default() }, seq: place as u64 }
+}
+
 impl Caller {
     /// What it does about the state that it has heard.
     fn next(self) -> Option<Next> {
-        let rank = |(view, place): (u8, usize)| Rank {
-            view: View { number: view.into(), ..View::default() },
-            seq: place as u64,
-        };
         let (state, ceiling) = (self.heard?, self.began.map(|(_, ceiling)| rank(ceiling)));
         let puts = self.kind == Kind::PutInTime;
         let told_time = puts || self.kind == Kind::ReadInTime;
@@ -156,7 +157,9 @@ impl World {
                 self.witness(puts, told_late?);
             }
             Kind::Absorbed if state.put_late.is_some() && state.rank > ceiling => {
-                (state.rank.1 > ceiling.1 + 1 || flaw == Some(Flaw::AbsorbedByEarlierTime)).then_some(())?;
+                (may_absorb(rank(state.rank), Some(rank(ceiling)))
+                    || flaw == Some(Flaw::AbsorbedByEarlierTime))
+                .then_some(())?;
                 began_late.then(|| self.witness(puts - 1, true));
             }
             _ => return None,

@@ -26,6 +26,7 @@
 //! - **Restores.** `lineage.rs` has a model of the disk that one has replaced.
 //! - **Other buckets.** A catch-up has one bucket to pass. [`growth`] and [`transaction`] have models of their own, with two.
 //! - **Posts.** `post.rs` has a model of the writes that one server makes for another.
+//! - **Giving up.** `give_up.rs` has a model of a write that is on its way when its caller makes the next call.
 //! - **Time.** [`guard`] has a model of its own.
 //! - **Faults beyond the promise.** No second replica forgets before the first is active again. An old disk holds
 //!   what this same replica once held, and never what an earlier replica held on that box. Unless a
@@ -44,6 +45,8 @@ mod coverage;
 pub mod evidence;
 #[cfg(test)]
 mod fold;
+#[cfg(test)]
+mod give_up;
 pub mod growth;
 pub mod guard;
 mod hearing;

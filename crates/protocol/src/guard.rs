@@ -18,6 +18,8 @@ pub struct Run {
     pub has_stamped: bool,
     /// An earlier run has lost a race.
     pub has_raced: bool,
+    /// Some call supersedes, and the state has not [outrun](crate::give_up::has_outrun) what was given up before it.
+    pub must_supersede: bool,
 }
 
 /// The guard of the state that a batch has run in.
@@ -69,13 +71,18 @@ impl Guard {
 }
 
 impl Run {
+    /// How many states in a row have only superseded, once this run has written. So many had up to its base.
+    pub fn unchanged_after(self, before: u32) -> u32 {
+        if self.must_supersede && !self.has_changed { before.wrapping_add(1) } else { 0 }
+    }
+
     /// What follows this run in a state with that `guard`.
     pub fn next(self, guard: Guard) -> Next {
         if self.has_changed {
             return if self.rests_on_time && guard == Guard::Absent { Next::Guard } else { Next::Write };
         }
         // On a bucket that keeps changing, only a swap can tie a state to a time.
-        let writes_anyway = self.has_stamped || (self.told_time && self.has_raced);
+        let writes_anyway = self.has_stamped || self.must_supersede || (self.told_time && self.has_raced);
         let is_barred = guard == Guard::Old || (guard == Guard::New && self.told_time);
         if is_barred {
             Next::Lift { writes_anyway }

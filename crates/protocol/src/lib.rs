@@ -18,6 +18,7 @@
 //! 9. [`floor`]: why versions do not repeat after a restore.
 //! 10. [`cut`]: how an export reads all buckets as they were at one instant.
 //! 11. [`evidence`] and [`note`]: what a step owes for doing without a replica.
+//! 12. [`give_up`]: why a write that its caller has given up lands over no later call.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
 //! has gone back to an image, and [`belief`] says when that stands in for catching up. [`history`] tells a disk that a
@@ -51,6 +52,7 @@ pub mod election;
 pub mod evidence;
 pub mod floor;
 pub mod fold;
+pub mod give_up;
 pub mod group;
 pub mod growth;
 pub mod guard;

@@ -43,6 +43,8 @@ pub struct Receipt<T> {
 pub struct Log<T> {
     /// Receipts of the states up to this seq may be missing, though nobody has acknowledged them.
     pub since: u64,
+    /// No state after this seq has [overwritten](Log::note_overwrite) a key.
+    pub overwritten: u64,
     /// No two have the same pen.
     pub receipts: Vec<Receipt<T>>,
 }
@@ -88,7 +90,7 @@ impl<T> Receipt<T> {
 impl<T> Log<T> {
     /// For the state after `seq`, which has no log.
     pub fn open(seq: u64) -> Log<T> {
-        Log { since: seq, receipts: Vec::new() }
+        Log { since: seq, overwritten: seq + 1, receipts: Vec::new() }
     }
 
     /// Whether a receipt for `post` would leave it with at most `receipts_max`.

@@ -453,6 +453,13 @@ mod tests {
         }
     }
 
+    /// Whoever loses the race finds a state that is later than its call, and needs no swap of its own.
+    #[test]
+    fn a_crowd_that_deletes_an_absent_key_shares_its_swaps() {
+        let fortunes = gather("--servers 300 --acts delete --round-trip-us 7000 --round-trips 200");
+        assert!(fortunes.wait(Act::Delete, 1.0) < 100.0, "{fortunes}");
+    }
+
     #[test]
     fn guards_starve_no_reader_and_no_other_writer() {
         let acts = "update-in-time,update-in-time,get,get,get-in-time,update,put";

@@ -1,5 +1,6 @@
 //! What all types share: a root with its nodes, and the account of what a call costs.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ops::{Bound, Deref, Range};
 use std::sync::{Arc, LazyLock};
@@ -167,17 +168,30 @@ pub struct Collection<'a> {
     pub(crate) nodes: &'a dyn Source,
     meter: Meter<'a>,
     change_bytes_max: usize,
+    supersedes: Option<&'a Cell<bool>>,
 }
 
 impl<'a> Collection<'a> {
     /// The collection of a root that is stored, or is to be.
     pub fn new(root: &'a mut Root, nodes: &'a dyn Source, meter: Meter<'a>) -> Collection<'a> {
-        Collection { root: Access::Write(root), nodes, meter, change_bytes_max: CHANGE_BYTES_MAX }
+        Collection {
+            root: Access::Write(root),
+            nodes,
+            meter,
+            change_bytes_max: CHANGE_BYTES_MAX,
+            supersedes: None,
+        }
     }
 
     /// The same, but any change fails.
     pub fn reading(root: &'a Root, nodes: &'a dyn Source, meter: Meter<'a>) -> Collection<'a> {
-        Collection { root: Access::Read(root), nodes, meter, change_bytes_max: CHANGE_BYTES_MAX }
+        Collection {
+            root: Access::Read(root),
+            nodes,
+            meter,
+            change_bytes_max: CHANGE_BYTES_MAX,
+            supersedes: None,
+        }
     }
 
     /// A collection without elements, only to be read.
@@ -188,7 +202,17 @@ impl<'a> Collection<'a> {
 
     /// The collection of a root that has no nodes. A call may add 2 GiB to it, for a [builder](tree::Builder) to copy.
     pub fn in_memory(root: &'a mut Root) -> Collection<'a> {
-        Collection { root: Access::Write(root), nodes: &NoNodes, meter: &|_| true, change_bytes_max: 2 << 30 }
+        Collection { change_bytes_max: 2 << 30, ..Collection::new(root, &NoNodes, &|_| true) }
+    }
+
+    /// The same collection, but `supersedes` is set by each call that is no read even if it finds nothing to change, as a
+    /// removal is none.
+    pub fn telling(self, supersedes: &'a Cell<bool>) -> Collection<'a> {
+        Collection { supersedes: Some(supersedes), ..self }
+    }
+
+    pub(crate) fn supersede(&self) {
+        self.supersedes.inspect(|it| it.set(true));
     }
 
     /// The same collection, only to be read.

@@ -172,6 +172,7 @@ impl<'a> Hash<'a> {
     }
 
     fn put(&mut self, pairs: &[[impl AsRef<[u8]>; 2]], keeps_deadlines: bool) -> Result<u64> {
+        self.collection.supersede();
         let named = pairs.iter().map(|[field, value]| (field.as_ref(), Some(value.as_ref())));
         let Some(stored) = self.flat_for(pairs.len())? else {
             let retimed = self.without_deadlines(named.clone().map(|(field, _)| field), keeps_deadlines)?;
@@ -198,6 +199,7 @@ impl<'a> Hash<'a> {
 
     /// Removes fields, and says how many were there.
     pub fn remove(&mut self, fields: &[impl AsRef<[u8]>]) -> Result<u64> {
+        self.collection.supersede();
         let named = fields.iter().map(|field| (field.as_ref(), None));
         let Some(stored) = self.flat_for(fields.len())? else {
             let retimed = self.without_deadlines(fields.iter().map(AsRef::as_ref), false)?;

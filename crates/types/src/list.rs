@@ -143,6 +143,7 @@ impl<'a> List<'a> {
 
     /// Removes all elements but those at these indexes. It costs the same however many go.
     pub fn keep(&mut self, indexes: Range<u64>) -> Result<()> {
+        self.collection.supersede();
         let (len, start, end) = (self.len(), indexes.start, indexes.end.min(self.len()));
         if start >= end {
             return self.collection.clear();
@@ -194,6 +195,7 @@ impl<'a> List<'a> {
 
     /// Removes the first `count` elements from an end that equal `element`, and says how many there were.
     pub fn remove(&mut self, element: impl AsRef<[u8]>, from: End, count: u64) -> Result<u64> {
+        self.collection.supersede();
         let found = self.search(element.as_ref(), from, count, u64::MAX)?;
         let count = found.len() as u64;
         self.write(self.header, found.into_iter().map(|(_, key)| Write::removal(key)).collect())

@@ -37,11 +37,13 @@ impl<'a> Set<'a> {
 
     /// Adds members, and says how many are new.
     pub fn add(&mut self, members: &[impl AsRef<[u8]>]) -> Result<u64> {
+        self.0.supersede();
         self.0.write_members(Type::Set, members.iter().map(|member| (member.as_ref(), Some(&[][..]))))
     }
 
     /// Removes members, and says how many were there.
     pub fn remove(&mut self, members: &[impl AsRef<[u8]>]) -> Result<u64> {
+        self.0.supersede();
         self.0.write_members(Type::Set, members.iter().map(|member| (member.as_ref(), None)))
     }
 

@@ -162,6 +162,7 @@ impl<'a> SortedSet<'a> {
         members: &[(impl AsRef<[u8]>, f64)],
         mut choose: impl FnMut(Option<f64>, f64) -> Option<f64>,
     ) -> Result<Added> {
+        self.0.supersede();
         let mut added = Added::default();
         self.rescore(members.iter().map(|(member, score)| (member.as_ref(), *score)), |old, given| {
             let Some(new) = choose(old, given) else { return old };
@@ -174,6 +175,7 @@ impl<'a> SortedSet<'a> {
 
     /// Removes members, and says how many were there.
     pub fn remove(&mut self, members: &[impl AsRef<[u8]>]) -> Result<u64> {
+        self.0.supersede();
         let before = self.len();
         self.rescore(members.iter().map(|member| (member.as_ref(), 0.0)), |_, _| None)?;
         Ok(before - self.len())
@@ -232,6 +234,7 @@ impl<'a> SortedSet<'a> {
 
     /// Removes the members with these ranks, and says how many there were.
     pub fn remove_range(&mut self, ranks: Range<u64>) -> Result<u64> {
+        self.0.supersede();
         let len = self.len();
         let ranks = ranks.start..ranks.end.min(len);
         let count = ranks.end.saturating_sub(ranks.start);

@@ -51,14 +51,15 @@ impl Update {
         start: Start,
         call: impl FnOnce(Collection) -> Typed<T>,
     ) -> Result<T, Error> {
-        let spent = Cell::new(0);
+        let (spent, supersedes) = (Cell::new(0), Cell::new(false));
         let meter = |bytes| {
             spent.update(|sum| sum + bytes);
             spent.get() <= CALL_BYTES_MAX
         };
         self.change_collection(key, start, |root, nodes| {
-            call(Collection::new(root, nodes, &meter)).map_err(stop)
+            call(Collection::new(root, nodes, &meter).telling(&supersedes)).map_err(stop)
         })
+        .inspect(|_| self.supersedes |= supersedes.get())
         .inspect_err(|&error| self.fail(error))
     }
 

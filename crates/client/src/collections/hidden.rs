@@ -218,7 +218,8 @@ impl Hidden {
 
     /// Says whether the key was there.
     pub async fn delete(&self, site: Site, part: Part) -> Result<bool, Error> {
-        self.repeat(&self.key(site, part), Needs::Versions, |update, key| update.delete(key)).await
+        let delete = |update: &mut Update, key: &Bytes| update.version(key).is_some() && update.delete(key);
+        self.repeat(&self.key(site, part), Needs::Versions, delete).await
     }
 
     /// The collection at `key`, in a committed state.

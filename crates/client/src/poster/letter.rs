@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fabric::{Flush, Time};
@@ -30,10 +29,6 @@ use crate::write::posts::outbox::{Fate, Group, Waiting};
 use crate::write::posts::sign::{Glance, Served};
 use crate::write::serve::calls;
 
-/// No other server can [look](recall::look) whether a post's callers have given up. So such a post lapses this long after its
-/// poster's look, or after so many round trips if that is later. The poster then looks again.
-const LOOK_LASTS: Duration = Duration::from_millis(250);
-const LOOK_LASTS_ROUND_TRIPS: u32 = 32;
 /// A post that has seen no sign for so long claims its bucket, for whoever writes that may not see its board.
 const INSIST_ROUND_TRIPS: u32 = 20;
 /// Once the sign is down, whoever has won meanwhile puts it up again within so many.
@@ -85,11 +80,9 @@ async fn post_all(shared: Rc<Shared>, bucket: Bucket) {
         let (context, now) = (shared.context(), shared.host().now());
         let deadline = parts().map(|it| it.deadline).max().unwrap_or_default();
         // Others judge this by their own clocks, which may be ahead.
-        let mut lasts = deadline.saturating_sub(now) + context.timing.clock.tolerance;
-        if parts().any(|it| it.recall.is_some()) {
-            lasts = lasts.min(LOOK_LASTS.max(context.round_trip.get() * LOOK_LASTS_ROUND_TRIPS));
-        }
+        let lasts = deadline.saturating_sub(now) + context.timing.clock.tolerance;
         let deadline_ms = context.clock.now().unix_ms() + lasts.as_millis() as u64;
+        // It follows the sign that the letter names, so any overwrite after a close overtakes the letter.
         recall::look(parts().filter_map(|it| it.recall.as_ref())).await;
         if parts().any(Waiting::is_given_up) {
             outbox.put_back(bucket, groups);
@@ -143,6 +136,7 @@ impl Place {
 struct Posting<'a> {
     shared: &'a Rc<Shared>,
     place: Place,
+    groups: &'a [Group],
     letter: Letter,
     envelope: Envelope,
     /// That of each order, once it is known.
@@ -158,7 +152,7 @@ impl<'a> Posting<'a> {
     fn send(
         shared: &'a Rc<Shared>,
         place: Place,
-        groups: &[Group],
+        groups: &'a [Group],
         deadline_ms: u64,
         deadline: Time,
     ) -> Option<Posting<'a>> {
@@ -166,7 +160,7 @@ impl<'a> Posting<'a> {
         let bytes = Letter::cell_bytes(groups.iter().map(Group::bytes));
         let envelope = shared.outbox.lanes.reserve(shared.host(), &place.route.lease, bucket, bytes)?;
         let first = protocol::post::Post { pen: envelope.pen(), number: envelope.number, after };
-        let orders = groups.iter().map(|group| group.order.to_layout(group.key().clone())).collect();
+        let orders = groups.iter().map(Group::to_layout).collect();
         let letter = Letter { bucket, floor, first, deadline_ms, orders };
         envelope.send(&letter);
         let (fates, sent_at) = (vec![Cell::new(None); groups.len()], shared.host().now());
@@ -174,6 +168,7 @@ impl<'a> Posting<'a> {
         let posting = Posting {
             shared,
             place,
+            groups,
             letter,
             envelope,
             fates,
@@ -293,6 +288,7 @@ impl<'a> Posting<'a> {
                 // A restore has undone the doubling that made it.
                 return fate.set(Some(Some(Err(Error::Unknown))));
             }
+            withdraws |= self.groups[place].parts.iter().any(Waiting::is_given_up);
             let slot = self.place.route.lease.pass.slot;
             let call = calls::own(shared, &self.letter, place, slot, withdraws, deadline);
             let posted = call.posted.clone().expect("it is a post");

@@ -26,7 +26,7 @@ pub async fn write(
     order: Order,
     terms: Terms<'_>,
 ) -> Result<Outcome, Error> {
-    // A post may be applied for a while after its caller has given up. An increment then replaces no newer value.
+    // A post that may be given up is declined after any overwrite, so a crowd of such puts would only decline each other.
     let is_add = matches!(order, Order::Add { .. });
     let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };

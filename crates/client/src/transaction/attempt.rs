@@ -225,7 +225,7 @@ impl Coordinator {
             }
             // It counts only if the keys were as they were read, for a second run may not make that change. A look can
             // show that, and takes no room in a full pool.
-            let look = |&number: &usize| self.read_if_changed(number, &excerpts[number]);
+            let look = |&number: &usize| self.read_if_changed(number, &excerpts[number], false);
             let looks = self.for_each(groups.iter().flatten(), look).await?;
             if newer.is_empty() && looks.iter().all(Option::is_none) {
                 let has_decision = groups[0][0] != 0;

@@ -120,6 +120,7 @@ impl Coordinator {
         let (host, now, mut stamp) = (self.shared.host(), self.agreed_time().await, None);
         let mut layers = Vec::from_iter(read.iter().map(|excerpt| Layers::on(excerpt, host.random())));
         let (mut answers, mut writers) = (Answers::new(), Vec::new());
+        let mut supersedes = false;
         let (mut rests_on_time, mut yields_at) = (false, host.now() + YIELD_EVERY);
         for (member, Seat { tags, directory }) in members.iter().zip(seats) {
             if host.now() > yields_at {
@@ -133,6 +134,7 @@ impl Coordinator {
             let own = Vec::from_iter(tags.iter().map(|(number, places)| layers[*number].excerpt(places)));
             let run = Run::of(&own, directory, now.after(stamp), |update| member.change(update));
             member.puts.set(run.puts());
+            supersedes |= run.supersedes;
             // The last write of a key gets another version when it is applied, so nobody may be told this one.
             let leaves_a_write_last = tags.iter().enumerate().any(|(tag, (number, places))| {
                 let keeps =
@@ -165,7 +167,7 @@ impl Coordinator {
             .last()
             .inspect(|member| self.shared.lines.note_run(member, changes.is_some() || stamp.is_some()));
         self.writers.replace(writers);
-        Run { output: Ok(answers), changes, stamp, rests_on_time }.within_limit()
+        Run { output: Ok(answers), changes, stamp, rests_on_time, supersedes }.within_limit()
     }
 
     /// After an `error` that has changed nothing. Unfolds at least one of `members`, and returns the others.

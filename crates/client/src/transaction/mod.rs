@@ -106,6 +106,8 @@ struct Run<T> {
     /// It was told this microsecond, which all its buckets must get.
     stamp: Option<Stamp>,
     rests_on_time: bool,
+    /// See [`Update::supersede`]. Intents do that anyway.
+    supersedes: bool,
 }
 
 /// What has been read of each tag, and the run on that.
@@ -417,8 +419,9 @@ impl Coordinator {
             if run.writes() {
                 break;
             }
-            let newer =
-                self.for_each(numbers(), |number| self.read_if_changed(number, &excerpts[number])).await?;
+            let newer = self
+                .for_each(numbers(), |it| self.read_if_changed(it, &excerpts[it], run.supersedes))
+                .await?;
             // If none has changed, all keys were as they were read at the instant at which the change ran.
             if !refresh(&mut excerpts, newer.into_iter().flatten()) {
                 return Ok(ControlFlow::Break(run.output));
@@ -471,16 +474,24 @@ impl Coordinator {
         self.call_on(&[number], Box::pin(call)).await
     }
 
-    async fn read_if_changed(&self, number: usize, read: &Excerpt) -> Result<Option<Newer>, Error> {
-        let look = |update: &mut Update| Ok(update.witnesses());
+    async fn read_if_changed(
+        &self,
+        number: usize,
+        read: &Excerpt,
+        supersedes: bool,
+    ) -> Result<Option<Newer>, Error> {
+        let look = move |update: &mut Update| {
+            supersedes.then(|| update.supersede());
+            Ok(update.witnesses())
+        };
+        // A state that is written again must be whole.
+        let needs = if supersedes { Needs::Entries } else { Needs::Versions };
         let keys = &self.tags[number].keys;
         let look_twice = async {
-            let at_home = self.is_spread().then(|| self.errand().try_at_home(keys, Needs::Versions, look));
+            let at_home = self.is_spread().then(|| self.errand().try_at_home(keys, needs, look));
             match OptionFuture::from(at_home).await.transpose()?.flatten() {
                 Some(witnesses) => Ok(witnesses),
-                None => {
-                    Box::pin(self.errand().call_past_rivals(keys, Needs::Versions, None, None, look)).await
-                }
+                None => Box::pin(self.errand().call_past_rivals(keys, needs, None, None, look)).await,
             }
         };
         let witnesses = self.call_on(&[number], look_twice).await?;
@@ -539,12 +550,13 @@ impl<T> Run<T> {
             told_time = update.has_told_time();
             output
         };
-        let (output, changes, stamp) = match Update::run_across(excerpts.iter(), directory, now, change) {
-            Ok((output, Effects { changes, stamp })) => (Ok(output), changes, stamp),
-            Err(error) => (Err(error), None, None),
-        };
+        let (output, Effects { changes, stamp, supersedes }) =
+            match Update::run_across(excerpts.iter(), directory, now, change) {
+                Ok((output, effects)) => (Ok(output), effects),
+                Err(error) => (Err(error), Effects::default()),
+            };
         let rests_on_time = told_time || excerpts.iter().any(Excerpt::has_deadline);
-        Run { output, changes, stamp, rests_on_time }.within_limit()
+        Run { output, changes, stamp, rests_on_time, supersedes }.within_limit()
     }
 
     fn within_limit(self) -> Run<T> {

@@ -246,8 +246,9 @@ impl Update {
         (copy.told_time, copy.began_lifetime) = Default::default();
         let output = catch_unwind(AssertUnwindSafe(|| change(&mut copy))).map_err(|_| PANICKED)?;
         let setbacks = self.desk().end_run();
-        let is_plain_read =
-            |it: &Update| it.run == Ok(false) && it.time_used().is_none() && !it.is_disputed.get();
+        let is_plain_read = |it: &Update| {
+            it.run == Ok(false) && !it.supersedes && it.time_used().is_none() && !it.is_disputed.get()
+        };
         let is_answer = setbacks.is_empty() && is_plain_read(&copy) && copy.parts().iter().all(is_plain_read);
         Ok((is_answer.then_some(output), setbacks))
     }

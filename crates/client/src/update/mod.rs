@@ -129,6 +129,10 @@ pub struct Update {
     rests_on_time: bool,
     /// The last call changed nothing itself, though it may have found a key expired.
     pub(crate) has_only_read: bool,
+    /// The last call [supersedes](Update::supersede).
+    pub(crate) supersedes: bool,
+    /// The last call was an increment.
+    pub(crate) has_only_added: bool,
     /// The keys that calls have given new deadlines, of which no reader knows yet. Each says whether its call was such that
     /// to miss it is the same as to find the key expired.
     new_deadlines: Vec<(Fingerprint, bool)>,
@@ -217,7 +221,9 @@ impl Update {
             next_write: WriteId(host.random()),
             first_version: version,
             version,
-            last_change: Version(version.0 - 1),
+            last_change: Version(
+                (version.0 - 1).saturating_sub(u64::from(base.unchanged) * Version::POSITIONS),
+            ),
             rank: base.rank,
             generation: era.group(bucket).generation(),
             timeline: era.map.timeline,
@@ -237,6 +243,8 @@ impl Update {
             began_lifetime: Cell::new(false),
             rests_on_time: false,
             has_only_read: false,
+            supersedes: false,
+            has_only_added: false,
             new_deadlines: Vec::new(),
             is_tied_to_time: Cell::new(false),
             ahead_ms: Cell::new(None),
@@ -265,9 +273,23 @@ impl Update {
         }
     }
 
-    /// The base only added a [guard](crate::guard) to the state before it, so absent keys keep their witness.
-    pub(crate) fn overlook_guard(&mut self) {
-        self.last_change.0 -= Version::POSITIONS;
+    /// The base only added a [guard](crate::guard) to the state before it, so absent keys keep their witness. That state
+    /// had this count of [unchanged](State::unchanged) ones.
+    pub(crate) fn overlook_guard(&mut self, unchanged: u32) {
+        self.last_change.0 =
+            self.last_change.0.saturating_sub((1 + u64::from(unchanged)) * Version::POSITIONS);
+    }
+
+    /// The caller counts on its keys being as this run leaves them, even if it changes nothing. So no write that was given up
+    /// before the call may land after it. That [usually takes a write](protocol::give_up).
+    #[doc(hidden)]
+    pub fn supersede(&mut self) {
+        self.supersedes = true;
+    }
+
+    /// Whether no increment that was given up before the last call may follow it.
+    pub(crate) fn has_overwritten(&self) -> bool {
+        self.supersedes || (self.run.is_ok() && !self.has_only_read && !self.has_only_added)
     }
 
     /// Runs one call, and undoes it if it fails. Returns whether it changed anything.
@@ -277,6 +299,7 @@ impl Update {
         self.run = Ok(false);
         self.tier = Tier::Delete;
         self.staging = None;
+        (self.supersedes, self.has_only_added) = (false, false);
         self.move_time_on();
         let must_expire = needs != Needs::Nothing && !self.expire_keys(keys);
         // A transaction is judged when its change runs. Its other calls must go through, whatever the time.
@@ -317,6 +340,7 @@ impl Update {
         }
         if self.run.is_err() {
             (self.entries, self.last_change, *self.stamp.get_mut()) = before;
+            self.supersedes = false;
             overflowing.inspect(|key| self.overflow(key));
         }
         // A transaction closes its keys instead.
@@ -636,6 +660,7 @@ impl Update {
     /// Removes the key. Returns whether it was present.
     pub fn delete(&mut self, key: impl AsRef<[u8]>) -> bool {
         let key = key.as_ref();
+        self.supersede();
         if let Some(excerpt) = self.excerpt_of(key) {
             return excerpt.delete(key);
         }
@@ -648,6 +673,7 @@ impl Update {
 
     /// Sets or clears a key's deadline without rewriting its value. Returns whether the key was present.
     pub fn expire(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
+        self.supersede();
         let deadline_ms = self.deadline_ms(expiry);
         let was_present = self.expire_at(key.as_ref(), deadline_ms);
         self.delete_if_passed(key.as_ref(), deadline_ms);

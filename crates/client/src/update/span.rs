@@ -37,11 +37,14 @@ pub enum KeyChange {
 pub type Changes = Vec<Arc<[KeyChange]>>;
 
 /// What a run across tags has done.
+#[derive(Default)]
 pub struct Effects {
     /// `None` if it has only read.
     pub changes: Option<Changes>,
     /// The last microsecond that it was told, if any.
     pub stamp: Option<Stamp>,
+    /// See [`Update::supersede`].
+    pub supersedes: bool,
 }
 
 /// The keys of a call as they were in its bucket.
@@ -175,7 +178,14 @@ impl Update {
                 copies.iter().try_fold(whole.run?, |any, copy| Ok::<_, Error>(any | copy.run?))?;
             let changes =
                 || excerpts.zip(copies).map(|(before, after)| after.changes_since(before)).collect();
-            Ok((output, Effects { changes: has_changed.then(changes), stamp: whole.stamp() }))
+            Ok((
+                output,
+                Effects {
+                    changes: has_changed.then(changes),
+                    stamp: whole.stamp(),
+                    supersedes: whole.supersedes,
+                },
+            ))
         };
         catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(PANICKED))
     }

@@ -1,16 +1,16 @@
 //! A speed-up: puts that need not be written, because a concurrent put of the same key stands in for them.
 //!
 //! Such a put is ordered just before the other, where nobody can see it. That moment lies within the call if the
-//! other was not yet committed when the call began, and is committed when it ends. A put that depends on the time takes effect
-//! earlier, just after the commit of its base. So there it is the base that must not have been committed yet.
+//! other was not yet committed when the call began, and is committed when it ends.
 //!
-//! The same goes for a put whose caller [may give up](crate::recall). The other may be its own earlier put, which it has given
-//! up while that was on its way. One that was built on a later base has looked for its caller's close since.
+//! Not even the other's base [may have been committed](may_absorb) by then. A put that depends on the time takes effect just
+//! after the commit of its base. And the other may be the caller's own earlier put, which it has given up on its way.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use layout::{Bucket, Fingerprint, State, Summary};
+use protocol::give_up::may_absorb;
 use protocol::{Heard, Rank};
 use replica::register;
 use replica::{Fault, Step};
@@ -127,15 +127,13 @@ fn note_ceiling(step: &Step, batch: &Batch) {
 fn absorbs(other: &Summary, call: &Call) -> bool {
     call.needs == Needs::Nothing
         && call.posted.is_none()
-        && stands_in(other, call.keys[0].1, call.ceiling.get(), call.recall.is_some())
+        && stands_in(other, call.keys[0].1, call.ceiling.get())
 }
 
 /// Whether the committed state `other` stands in for a put of `key` without a condition.
 #[inline]
-pub fn stands_in(other: &Summary, key: Fingerprint, ceiling: Option<Rank>, may_give_up: bool) -> bool {
-    let needs_later_base = other.may_rest_on_time() || may_give_up;
-    let is_timely = |ceiling: Rank| !needs_later_base || other.rank().seq > ceiling.seq + 1;
-    other.blind && other.subject == Some(key) && ceiling.is_some_and(|it| other.rank() > it && is_timely(it))
+pub fn stands_in(other: &Summary, key: Fingerprint, ceiling: Option<Rank>) -> bool {
+    other.blind && other.subject == Some(key) && may_absorb(other.rank(), ceiling)
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.

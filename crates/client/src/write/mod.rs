@@ -11,6 +11,7 @@ pub(crate) mod crowding;
 pub(crate) mod doubt;
 pub(crate) mod dropped;
 pub(crate) mod hot_buckets;
+mod leftovers;
 pub(crate) mod load;
 pub(crate) mod naming;
 pub(crate) mod once;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use fabric::Time;
 use layout::{Bucket, Entry, Patience, State, Tier};
+use protocol::give_up::has_outrun;
 use protocol::guard::{Guard, Next, Run, lets_read};
 use protocol::{Mark, Rank, ReplicaSet};
 use replica::cut::Cuts;
@@ -170,8 +172,9 @@ async fn drive(
         seen.take().into_iter().for_each(|seen| step.go_on_from(*seen));
         guarding.take().into_iter().for_each(|legacy: Box<Legacy>| step.inherit(*legacy));
         let fault = match attempt(&shared, &step, &mut batch, &retry, &mut rivals, &mut link, &guards).await {
-            Ok(Attempt::Guarded(mark)) => {
+            Ok(Attempt::Guarded { mark, unchanged }) => {
                 (guarding, guards.own, round) = (Some(Box::new(step.legacy())), Some(mark), link.round);
+                guards.unchanged = unchanged;
                 batch.extend(round.as_ref().map(Round::call));
                 continue;
             }
@@ -245,11 +248,13 @@ async fn finish(
             pass(shared, turn, || Some(link.hand_over(step)));
         }
     };
-    let is_guarded = won.state().guarded;
+    let (is_guarded, takes_reserve) = (won.state().guarded, leftovers::takes_reserve(step, won.state()));
     let outcome = won.commit(step, hand_over, acknowledge).await;
     link.end(step);
     if is_guarded && let Ok(committed) = outcome {
         guard::lift_if_left(shared, step, committed.rank());
+    } else if takes_reserve && outcome.is_ok() {
+        leftovers::fold(shared, step);
     }
     pass(shared, turn, || None);
     outcome.map(drop)
@@ -337,7 +342,10 @@ fn follow_growth(shared: &Rc<Shared>, bucket: Bucket, batch: &mut Batch) {
 enum Attempt {
     Ran(Ran),
     /// The batch depends on the time. It has only set a [`guard`], in this state, and must run again.
-    Guarded(Mark),
+    Guarded {
+        mark: Mark,
+        unchanged: u32,
+    },
     /// A call was told the time before the commit of what it saw, or before the clocks had agreed. Its next run waits for that.
     TooEarly,
 }
@@ -356,6 +364,8 @@ enum Ran {
 struct Guards {
     /// The last that it has set.
     own: Option<Mark>,
+    /// See [`State::unchanged`]. It is that of the state before.
+    unchanged: u32,
     wait: guard::Wait,
     /// It has met a box without room, and so takes on no posts.
     lacks_room: bool,
@@ -439,13 +449,29 @@ async fn attempt(
     // What a step has inherited may have been heard before its calls began.
     let answerable = (!step.has_inherited() && retry.races() > 0).then(|| latest.answerable(step)).flatten();
     let mut logbook = Logbook::new(step, &base, &acknowledged);
-    let Applied { mut entries, tier, has_changed, stamp, has_stamped, told_time, time_used, rests_on_time } =
-        apply(shared, step, batch, (&base, &mut logbook), retry.is_full(), answerable, guards.own);
+    let Applied {
+        mut entries,
+        tier,
+        has_changed,
+        stamp,
+        has_stamped,
+        told_time,
+        time_used,
+        rests_on_time,
+        must_supersede,
+    } = apply(shared, step, batch, (&base, &mut logbook), retry.is_full(), answerable, guards);
     if time_used.is_some_and(PoolTime::is_vague) && shared.set_aside_for_clocks(step.bucket, batch) {
         return Ok(Attempt::TooEarly);
     }
     let rests_on_time = rests_on_time || (has_changed && cuts.need_guard());
-    let run = Run { has_changed, rests_on_time, told_time, has_stamped, has_raced: retry.races() > 0 };
+    let run = Run {
+        has_changed,
+        rests_on_time,
+        told_time,
+        has_stamped,
+        has_raced: retry.races() > 0,
+        must_supersede,
+    };
     let next = run.next(Guard::of(base.guarded, base.rank, batch.iter().map(|call| call.ceiling.get())));
     let needs_guard = next == Next::Guard;
     let uses_time = meets_deadline || told_time || (needs_guard && time_used.is_some());
@@ -486,7 +512,7 @@ async fn attempt(
         link.await_copies(shared, step).await;
         let guard = |state: &mut State| (state.guarded, state.patience) = (true, guard::patience(step));
         let (_, guarded) = Box::pin(register::advance(step, plan, tier, guard)).await?;
-        return Ok(Attempt::Guarded(guarded.mark()));
+        return Ok(Attempt::Guarded { mark: guarded.mark(), unchanged: base.unchanged });
     }
     if !cuts.is_empty() {
         let kept = Box::pin(cuts.keep(step, &base.entries, &entries)).await?;
@@ -502,11 +528,10 @@ async fn attempt(
         stamp,
         posts,
         patience: Patience::default(),
+        unchanged: run.unchanged_after(base.unchanged),
         ..plan.next_state(step, base)
     };
     rivals.advise(&mut state, batch)?;
-    // Only a guard tells those who would be absorbed that this batch has a time, before which they must have begun.
-    state.blind &= guarded || !rests_on_time;
     let prepared = register::prepare(step, plan, state, tier).await?;
     recall::look(batch.iter().filter(|call| call.has_changed()).filter_map(|call| call.recall.as_ref()))
         .await;
@@ -552,6 +577,12 @@ fn note_outcome(batch: &Batch, outcome: Outcome) -> Result<Ran, Fault> {
 /// Whether no [`guard`] keeps a call from answering from `base`, once that is committed.
 fn may_read(call: &Call, base: &State) -> bool {
     !base.guarded || lets_read(base.rank, call.ceiling.get())
+}
+
+/// Whether the call with this `ceiling`, which has just run, needs a state after `base` even if it has changed nothing.
+#[inline]
+fn must_supersede(update: &Update, base: &State, ceiling: Option<Rank>) -> bool {
+    update.supersedes && !has_outrun(base.rank, base.posts.as_ref().map(|it| &it.log), ceiling)
 }
 
 fn wants(batch: &Batch) -> impl Wants<'_> {
@@ -624,6 +655,8 @@ struct Applied {
     told_time: bool,
     time_used: Option<PoolTime>,
     rests_on_time: bool,
+    /// See [`Run::must_supersede`].
+    must_supersede: bool,
 }
 
 /// Runs the calls, one after another, on the entries of `base`.
@@ -637,13 +670,13 @@ fn apply(
     (base, logbook): (&State, &mut Logbook),
     full: bool,
     answerable: Option<Committed>,
-    own_guard: Option<Mark>,
+    guards: &Guards,
 ) -> Applied {
     let mut update =
         Update::new(step.node(), step.era(), step.bucket, base, step.blobs.take(), full, shared.tag_keys_max);
     let stamp_before = update.stamp();
-    if own_guard == Some(base.mark()) {
-        update.overlook_guard();
+    if guards.own == Some(base.mark()) {
+        update.overlook_guard(guards.unchanged);
     }
     let may_answer =
         |call: &&Rc<Call>| answerable.is_some() && call.needs != Needs::Nothing && may_read(call, base);
@@ -652,7 +685,10 @@ fn apply(
         let only_reads = |change: &mut Change| update.only_reads(&call.keys, call.needs, change);
         let is_answered = match &call.posted {
             Some(posted) => posted.is_decided_in(step, base),
-            None => call.change.borrow_mut().as_mut().is_some_and(only_reads),
+            None => {
+                call.change.borrow_mut().as_mut().is_some_and(only_reads)
+                    && !must_supersede(&update, base, call.ceiling.get())
+            }
         };
         if is_answered {
             readers.push(call.clone());
@@ -665,9 +701,11 @@ fn apply(
     // The calls are concurrent, so any order will do. This one lets other servers' puts be absorbed.
     // And a call that has fetched a collection's nodes runs before a job's install takes them away.
     // Beside posts the puts come last, or the deadlines that they set would take a guard. And so do those with a condition.
+    // A post that may have been given up comes first, for any overwrite declines it.
     if batch.iter().any(|call| call.posted.is_some()) {
         batch.sort_by_key(|call| {
             (
+                !call.posted.as_ref().is_some_and(|it| it.may_be_given_up),
                 call.needs == Needs::Nothing,
                 call.posted.as_ref().is_some_and(|it| it.is_put),
                 call.waited.is_zero(),
@@ -676,6 +714,7 @@ fn apply(
     } else {
         batch.sort_by_key(|call| (call.needs != Needs::Nothing, call.waited.is_zero()));
     }
+    let mut supersedes = false;
     for call in batch.iter() {
         let mut change = call.change.borrow_mut();
         let change = change.as_mut().expect("an open call has its change");
@@ -684,6 +723,8 @@ fn apply(
             call.only_reads.set(false);
         } else {
             _ = call.note_run(&mut update, change);
+            logbook.note_run(&update);
+            supersedes |= must_supersede(&update, base, call.ceiling.get());
         }
     }
     let grows = batch.iter().any(|call| call.grows.get());
@@ -713,5 +754,6 @@ fn apply(
         told_time,
         time_used,
         rests_on_time,
+        must_supersede: supersedes,
     }
 }

@@ -26,7 +26,7 @@ use crate::write::posts::TO_BE_POSTED;
 use crate::write::posts::sign::{Awaited, Glance, Served};
 use crate::write::queue::Turn;
 use crate::write::rivals::LISTEN_ONE_IN;
-use crate::write::{self, Left, Stage, is_old};
+use crate::write::{self, Left, Stage, is_old, must_supersede};
 use crate::write::{absorb, crowding};
 
 /// It leaves its call to a step once it has looked this often,
@@ -216,7 +216,7 @@ impl<'a> QuickWrite<'a> {
                 let rank = Some(write.summary().rank());
                 if may_race || (self.terms.needs == Needs::Versions && has_run_at != rank) {
                     has_run_at = rank;
-                    let attempt = self.attempt(&era, &mut write, check, may_race).await;
+                    let attempt = self.attempt(&era, &mut write, (check, ceiling), may_race).await;
                     if !has_looked {
                         self.heeds(&claims);
                     }
@@ -293,7 +293,7 @@ impl<'a> QuickWrite<'a> {
                 context.stats().absorbed += u64::from(is_confirmed);
                 return Some(if is_confirmed { Ok(()) } else { Err(TO_BE_POSTED) });
             } else if has_condition && wait.held_at != Some(rank) {
-                match self.attempt(era, &mut write, None, false).await {
+                match self.attempt(era, &mut write, (None, ceiling), false).await {
                     Attempt::Answered(outcome) => return Some(outcome),
                     Attempt::WouldWrite => {
                         waits &= wait.held_at.replace(rank).is_none() && served.seq > rank.seq
@@ -312,8 +312,7 @@ impl<'a> QuickWrite<'a> {
     }
 
     fn is_absorbed(&self, other: &Summary, ceiling: Option<Rank>) -> bool {
-        self.terms.needs == Needs::Nothing
-            && absorb::stands_in(other, self.keys[0].1, ceiling, self.terms.recall.is_some())
+        self.terms.needs == Needs::Nothing && absorb::stands_in(other, self.keys[0].1, ceiling)
     }
 
     /// Leaves what it knows to the bucket's next write.
@@ -337,7 +336,7 @@ impl<'a> QuickWrite<'a> {
         &mut self,
         era: &Era,
         write: &mut FlatWrite<'_, '_>,
-        check: Check,
+        (check, ceiling): (Check, Option<Rank>),
         may_race: bool,
     ) -> Attempt {
         let floor = era.map.partition(self.bucket.partition).floor;
@@ -352,7 +351,7 @@ impl<'a> QuickWrite<'a> {
                 None => return Attempt::Unusual,
             }
         }
-        let Some(made) = self.make(era, write, base, [check, early_check]).await else {
+        let Some(made) = self.make(era, write, base, [check, early_check], ceiling).await else {
             return Attempt::Unusual;
         };
         if made.next == Next::Answer {
@@ -401,6 +400,7 @@ impl<'a> QuickWrite<'a> {
         write: &mut FlatWrite<'_, '_>,
         base: Option<State>,
         [check, early_check]: [Check; 2],
+        ceiling: Option<Rank>,
     ) -> Option<Made> {
         let (shared, mut is_checked) = (self.shared, false);
         let base = match base {
@@ -427,7 +427,7 @@ impl<'a> QuickWrite<'a> {
                 base
             }
         };
-        let made = self.apply(era, write, base)?;
+        let made = self.apply(era, write, base, ceiling)?;
         if let Some(then) = made.time_used.filter(|_| !is_checked) {
             shared.counts_lifetimes.note();
             write.flat().hear_clock(check.unwrap_or_else(|| write.flat().ask_clock(Replica::A))).await?;
@@ -437,7 +437,13 @@ impl<'a> QuickWrite<'a> {
     }
 
     /// `None` if the run rests on the time in any way but that it counts a time to live.
-    fn apply(&mut self, era: &Era, write: &mut FlatWrite, base: State) -> Option<Made> {
+    fn apply(
+        &mut self,
+        era: &Era,
+        write: &mut FlatWrite,
+        base: State,
+        ceiling: Option<Rank>,
+    ) -> Option<Made> {
         let (node, blobs) = (&self.shared.node, std::mem::take(&mut write.blobs));
         let mut update = Update::new(node, era, self.bucket, &base, blobs, false, self.shared.tag_keys_max);
         let outcome = update.apply(self.keys, self.terms.needs, self.change).map(drop);
@@ -448,7 +454,9 @@ impl<'a> QuickWrite<'a> {
             told_time: update.has_told_time(),
             has_stamped: update.stamp().is_some(),
             has_raced: false,
+            must_supersede: must_supersede(&update, &base, ceiling),
         };
+        write.unchanged = run.unchanged_after(base.unchanged);
         let next = run.next(Guard::Absent);
         let is_usual = matches!((next, outcome), (Next::Answer, _) | (Next::Write, Ok(())))
             && !run.told_time

@@ -43,6 +43,7 @@ pub mod sorted_sets;
 mod streams;
 pub mod strings;
 mod subcommand;
+mod superseding;
 pub mod tracking;
 mod unsupported;
 
@@ -756,7 +757,7 @@ impl Request {
             return Reply::Nil;
         }
         draft.begin_command(self.keys());
-        Reply::of(match run {
+        let reply = Reply::of(match run {
             Run::Function(run) if writes && draft.events.are_on() => {
                 let (answer, effects) = draft.observe(self.keys(), |draft| run(draft, &self.words));
                 events::send(draft, self.command.name, &self.words, &effects);
@@ -774,7 +775,10 @@ impl Request {
                 };
                 scripts::run(draft, binding, naming, &self.words, access, call)
             }
-        })
+        });
+        draft.supersedes |=
+            writes && !self.is_script() && !matches!(reply, Reply::Error(_)) && self.supersedes();
+        reply
     }
 }
 

@@ -141,13 +141,17 @@ fn post_log() -> impl Strategy<Value = PostLog> {
             body: Slip { outcome: Outcome { code, value: value as i64 }, slot, second },
         },
     );
-    (vec(receipt, 0..4), any::<(u64, u32)>())
-        .prop_map(|(receipts, (since, used_at_s))| PostLog { log: Log { since, receipts }, used_at_s })
+    (vec(receipt, 0..4), any::<(u64, u32)>()).prop_map(|(receipts, (since, used_at_s))| PostLog {
+        log: Log { since, overwritten: 0, receipts },
+        used_at_s,
+    })
 }
 
 pub fn header() -> impl Strategy<Value = Header> {
     let marks = vec((rank(RECORD_WIDTHS), bits(64)).prop_map(|(rank, author)| Mark { rank, author }), 0..=8);
-    let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| ViewHistory { marks, made_at_s });
+    let history = (marks, any::<u32>()).prop_map(|(marks, made_at_s)| {
+        if marks.is_empty() { ViewHistory::default() } else { ViewHistory { marks, made_at_s } }
+    });
 
     (
         rank(RECORD_WIDTHS),
@@ -158,7 +162,7 @@ pub fn header() -> impl Strategy<Value = Header> {
         history,
         vec(entry(), 0..6),
     )
-        .prop_map(|(promised, rank, author, blind, posts, history, entries)| Header {
+        .prop_map(|(promised, rank, author, blind, mut posts, history, entries)| Header {
             promised: promised.view,
             state: State {
                 plain: true,
@@ -166,7 +170,13 @@ pub fn header() -> impl Strategy<Value = Header> {
                 author,
                 blind,
                 unborn: author % 8 == 0,
-                posts: posts.map(Box::new),
+                posts: {
+                    posts
+                        .iter_mut()
+                        .for_each(|it| it.log.overwritten = rank.seq.saturating_sub(author % 1000));
+                    posts.map(Box::new)
+                },
+                unchanged: if author % 7 < 3 { (author >> 32) as u32 } else { 0 },
                 guarded: author % 3 == 0,
                 patience: layout::Patience::at_least(std::time::Duration::from_micros(
                     author >> (author % 64),

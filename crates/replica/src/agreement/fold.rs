@@ -22,7 +22,7 @@ pub async fn fold(step: &Step) -> Result<(), Fault> {
     let alike = alike.fold(ReplicaSet::EMPTY, |set, (replica, _)| set.with(replica));
     let Some(rank) = step.judge(|heard| heard.foldable(alike)) else { return Ok(()) };
     let fold_one = async |(replica, state): (Replica, &State)| {
-        let (slot, mut folded) = (step.slot(replica), State { author: 0, ..state.clone() });
+        let (slot, mut folded) = (step.slot(replica), State { author: 0, unchanged: 0, ..state.clone() });
         forget_stale_history(step, &mut folded);
         let is_done = Head::is_folded(slot.head) && slot.summary(step.geometry(), step.bucket).is_some();
         if is_done || !folded.folds(rank.view) {

@@ -142,7 +142,7 @@ impl Plan {
         // The author is new for each attempt, so that a writer in doubt cannot take one attempt for another.
         let author = self.author.unwrap_or_else(|| step.context().host.random().max(1));
         let unborn = step.is_unborn(base.rank, base.unborn);
-        let mut state = State { rank: self.write.rank, author, blind: false, unborn, ..base };
+        let mut state = State { rank: self.write.rank, author, blind: false, unborn, unchanged: 0, ..base };
         if step.is_void(self.write.base) {
             state.entries.clear();
         }

@@ -51,6 +51,9 @@ enum Call {
     },
     Expire,
     PutForAWhile,
+    Delete {
+        finds_key: bool,
+    },
 }
 
 const PLAIN: [Call; 3] = [Call::Put, Call::Put, Call::Get];
@@ -68,6 +71,9 @@ impl Call {
             }
             Call::Expire => require(said(server.expire(seat, ten_minutes).await)?, "a hold is gone"),
             Call::PutForAWhile => said(server.put_expiring(seat, "held", ten_minutes).await),
+            Call::Delete { finds_key } => {
+                require(said(server.delete(seat).await)? == finds_key, "a delete has the wrong outcome")
+            }
         }
     }
 }
@@ -146,6 +152,17 @@ fn a_time_to_live_adds_no_write_and_no_round_trip() {
         Flushing::Needless,
         [Call::Hold { wins: true }, Call::Hold { wins: false }, Call::Expire, Call::PutForAWhile],
         [[6, 21, 12, 0, 4], [5, 5, 0, 0, 2], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
+    );
+}
+
+/// It must make a write lose that was given up. The next write of an empty bucket then reads its record.
+#[test]
+fn a_delete_of_an_absent_key_is_a_write() {
+    let [absent, present] = [false, true].map(|finds_key| Call::Delete { finds_key });
+    costs_are(
+        Flushing::Needless,
+        [absent, absent, Call::Put, present],
+        [[6, 21, 12, 0, 4], [9, 24, 12, 0, 5], [9, 24, 12, 0, 5], [8, 23, 12, 0, 4]],
     );
 }
 

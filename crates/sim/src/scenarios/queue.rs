@@ -525,6 +525,10 @@ fn a_put_that_stands_back_ends_soon_after_it_is_overtaken() {
                 };
                 let overtakes = async {
                     world.sleep(ms(100)).await;
+                    if !has_condition {
+                        // This one's base is older than the put, so it cannot stand in for that.
+                        said(rival.server.put(key.clone(), "first").await)?;
+                    }
                     said(rival.server.put(key.clone(), "other").await).map(|()| world.now())
                 };
                 let (ended, overtaken) = futures::try_join!(waits, overtakes)?;

@@ -53,6 +53,23 @@ fn room_on(pool: &Pool, model: &ModelBox, tier: Tier) -> u64 {
     pool.anatomy(model).segments().map(|segment| segment.room_in(tier)).sum()
 }
 
+/// Each gives an empty bucket a record. No scrub folds those away, and the server has never been refused a put.
+#[test]
+fn deletes_of_absent_keys_leave_a_full_pool_able_to_delete() {
+    let with_empty_buckets = |recipe: &mut Recipe| {
+        adjust(recipe);
+        recipe.geometry.buckets_per_partition = 4096;
+        recipe.region_bytes += 256 << 10;
+    };
+    play_on_seeds(2, with_empty_buckets, async |pool, caller| {
+        let keys = fill(pool, &caller, "filler").await?;
+        kill_all(pool, Role::Mender);
+        let (_, other) = another_server(pool).await?;
+        delete_all(&other, &Vec::from_iter((0..2000).map(|index| format!("absent{index}")))).await?;
+        delete_all(&caller, &keys[..20]).await
+    });
+}
+
 /// Each delete rewrites a long header, so together they use the reserve up many times over.
 #[test]
 fn a_full_pool_deletes_the_keys_of_large_tags_while_puts_are_refused() {

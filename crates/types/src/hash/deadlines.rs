@@ -132,6 +132,7 @@ impl Hash<'_> {
 
     /// Sets or clears the deadline of those of these fields that are there. One in the past takes effect with the next call.
     pub fn set_deadline(&mut self, fields: &[impl AsRef<[u8]>], deadline_ms: Option<u64>) -> Result<()> {
+        self.collection.supersede();
         ensure(deadline_ms < Some(1 << 47), TOO_LATE)?;
         if self.timing.has_lapsed(deadline_ms) {
             return self.remove(fields).map(drop);

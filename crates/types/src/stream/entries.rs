@@ -250,6 +250,7 @@ impl<'a> Stream<'a> {
 
     /// Removes entries, and says how many were there. Those that are pending stay so.
     pub fn remove(&mut self, ids: &[Id]) -> Result<u64> {
+        self.collection.supersede();
         let ids = Vec::from_iter(self.present_among(ids)?);
         let (Some(&highest), mut header) = (ids.last(), self.header) else { return Ok(0) };
         header.len = header.len.checked_sub(ids.len() as u64).ok_or(Error::MALFORMED)?;
@@ -280,11 +281,13 @@ impl<'a> Stream<'a> {
 
     /// Removes the oldest entries, and says how many. It costs the same however many go.
     pub fn trim(&mut self, keep: Keep) -> Result<u64> {
+        self.collection.supersede();
         self.remove_oldest(self.excess(keep)?)
     }
 
     /// Like [`trim`](Self::trim), but it removes at most `count_max`, and may leave 99 too many. So most calls do nothing.
     pub fn trim_roughly(&mut self, keep: Keep, count_max: u64) -> Result<u64> {
+        self.collection.supersede();
         let count = self.excess(keep)?.min(count_max);
         let gone_by_then = self.history().entries_added.saturating_sub(self.len() - count);
         let spared = if count == self.len() { 0 } else { gone_by_then % ROUGH_STEP };

@@ -227,6 +227,7 @@ impl Stream<'_> {
 
     /// Makes a group, unless there is one of that name. Says whether it has.
     pub fn create_group(&mut self, name: impl AsRef<[u8]>, progress: Progress) -> Result<bool> {
+        self.collection.supersede();
         let (name, mut header) = (name.as_ref(), self.header);
         ensure(name.len() <= MEMBER_BYTES_MAX, LONG_NAME)?;
         if self.has_group(name)? {
@@ -244,6 +245,7 @@ impl Stream<'_> {
 
     /// Removes a group, and says whether it was there. It costs the same however much is pending.
     pub fn remove_group(&mut self, name: impl AsRef<[u8]>) -> Result<bool> {
+        self.collection.supersede();
         let Some(group) = self.find_group(name.as_ref())? else { return Ok(false) };
         let prefixes = [CONSUMERS, PENDING, PENDING_BY_CONSUMER].map(|index| group.prefix(index));
         // No trim must miss once the first is made.
@@ -268,6 +270,7 @@ impl Stream<'_> {
 
     /// Makes a consumer, unless the group has one of that name. Says whether it has. To read or claim makes one too.
     pub fn create_consumer(&mut self, group: impl AsRef<[u8]>, name: impl AsRef<[u8]>) -> Result<bool> {
+        self.collection.supersede();
         let (group, mut header) = (self.group_record(group.as_ref())?, self.header);
         if self.find_consumer(group, name.as_ref())?.is_some() {
             return Ok(false);
@@ -278,6 +281,7 @@ impl Stream<'_> {
 
     /// Removes a consumer, and says how many entries were pending for it. Nobody can claim those any more.
     pub fn remove_consumer(&mut self, group: impl AsRef<[u8]>, name: impl AsRef<[u8]>) -> Result<u64> {
+        self.collection.supersede();
         let group = self.group_record(group.as_ref())?;
         let Some(consumer) = self.find_consumer(group, name.as_ref())? else { return Ok(0) };
         let own = group.pending_prefix(Some(consumer.number));

@@ -255,6 +255,7 @@ impl Stream<'_> {
 
     /// Ends the wait for these entries, and says how many were pending.
     pub fn acknowledge(&mut self, group: impl AsRef<[u8]>, ids: &[Id]) -> Result<u64> {
+        self.collection.supersede();
         let (group, ids) = (self.group_record(group.as_ref())?, self.distinct(ids)?);
         let olds = ids.iter().zip(self.deliveries_of(group, ids.iter().copied())?);
         let writes =

@@ -79,6 +79,7 @@ impl Stream<'_> {
     /// Like [`trim`](Self::trim), but it removes at most `count_max`. In place of an entry that is still needed, a later
     /// one goes.
     pub fn trim_with(&mut self, keep: Keep, count_max: u64, references: References) -> Result<u64> {
+        self.collection.supersede();
         let excess = self.excess(keep)?;
         let count = excess.min(count_max);
         if count == 0 || references == References::Keep {

@@ -9,6 +9,9 @@ use crate::expiry::{Expiry, from_unix_ms, to_unix_ms, whole_ms};
 use crate::types::{Condition, Increment};
 use crate::update::{Needs, Update};
 
+/// The [kind](layout::Order::kind) of an increment that must not follow an overwrite.
+pub const ADD_THAT_MAY_BE_GIVEN_UP: u8 = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
     Put { value: Bytes, expiry: Expiry, condition: Option<Condition> },
@@ -38,6 +41,9 @@ fn parse_number(text: &[u8]) -> Option<i64> {
 
 /// Returns whether `condition` held.
 pub fn delete_if(update: &mut Update, key: &[u8], condition: Condition) -> bool {
+    if condition == Condition::Present {
+        update.supersede();
+    }
     condition.holds(update.version(key)).then(|| update.delete(key)).is_some()
 }
 
@@ -67,6 +73,7 @@ impl Order {
                 condition.map_or(Outcome::Stored, |_| Outcome::StoredIf(update.version(key)))
             }
             Order::Add { by, least, most } => {
+                update.has_only_added = true;
                 // A value of several parts is far too long for a number, and so is its first part.
                 let held = update.peek();
                 let expires_at_ms = held.and_then(|(entry, _)| entry.expires_at_ms);
@@ -82,12 +89,14 @@ impl Order {
             }
             Order::Delete(_) if update.kind(key) == Some(ValueKind::COLLECTION) => Outcome::Declined,
             Order::Delete(condition) => Outcome::Held(delete_if(update, key, condition)),
-            Order::Expire(expiry) => Outcome::Held(
-                update.version(key).is_some() && {
-                    let expires_at_ms = update.deadline_ms(expiry);
-                    update.expire_at(key, expires_at_ms)
-                },
-            ),
+            Order::Expire(_) if update.version(key).is_none() => {
+                update.supersede();
+                Outcome::Held(false)
+            }
+            Order::Expire(expiry) => {
+                let expires_at_ms = update.deadline_ms(expiry);
+                Outcome::Held(update.expire_at(key, expires_at_ms))
+            }
         }
     }
 
@@ -109,9 +118,13 @@ impl Order {
         }
     }
 
-    pub fn to_layout(&self, key: Bytes) -> layout::Order {
+    /// Only an increment is posted for a caller that `may_give_up`.
+    pub fn to_layout(&self, key: Bytes, may_give_up: bool) -> layout::Order {
         let (kind, words, value) = match *self {
-            Order::Add { by, least, most } => (0, [by, least, most].map(i64::cast_unsigned), Bytes::new()),
+            Order::Add { by, least, most } => {
+                let kind = if may_give_up { ADD_THAT_MAY_BE_GIVEN_UP } else { 0 };
+                (kind, [by, least, most].map(i64::cast_unsigned), Bytes::new())
+            }
             Order::Delete(condition) => (1, to_words(Some(condition), Expiry::Never), Bytes::new()),
             Order::Expire(expiry) => (2, to_words(None, expiry), Bytes::new()),
             Order::Put { ref value, expiry, condition } => (3, to_words(condition, expiry), value.clone()),
@@ -121,8 +134,8 @@ impl Order {
 
     pub fn from_layout(layout::Order { value, kind, words, .. }: &layout::Order) -> Option<Order> {
         let ([by, least, most], (condition, expiry)) = (words.map(u64::cast_signed), from_words(*words));
-        Some(match kind {
-            0 => Order::Add { by, least, most },
+        Some(match *kind {
+            0 | ADD_THAT_MAY_BE_GIVEN_UP => Order::Add { by, least, most },
             1 => Order::Delete(condition?),
             2 => Order::Expire(expiry),
             3 => Order::Put { value: value.clone(), expiry, condition },

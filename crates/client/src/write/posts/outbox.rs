@@ -55,6 +55,10 @@ impl Group {
         &self.parts[0].key
     }
 
+    pub fn to_layout(&self) -> layout::Order {
+        self.order.to_layout(self.key().clone(), self.parts.iter().any(|part| part.recall.is_some()))
+    }
+
     /// What its key and its value take.
     pub fn bytes(&self) -> usize {
         self.key().len() + self.order.value().len()

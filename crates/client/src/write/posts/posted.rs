@@ -8,7 +8,7 @@ use layout::{Letter, PostLog, Reply, Slip, State};
 use protocol::post::{Post, Standing};
 use replica::{Lease, Step};
 
-use super::order::{Order, Outcome};
+use super::order::{ADD_THAT_MAY_BE_GIVEN_UP, Order, Outcome};
 use crate::shared::Shared;
 
 pub struct Posted {
@@ -21,6 +21,8 @@ pub struct Posted {
     /// Where its reply goes, if it is from a board.
     reply_to: Option<(Rc<Lease>, u64)>,
     pub is_put: bool,
+    /// See [`protocol::give_up`].
+    pub may_be_given_up: bool,
     /// Its call does not end for a lost race.
     pub insists: Cell<bool>,
     /// It is declined if it is still due.
@@ -46,6 +48,7 @@ impl Posted {
             slot,
             reply_to,
             is_put: matches!(order, Order::Put { .. }),
+            may_be_given_up: letter.orders[place].kind == ADD_THAT_MAY_BE_GIVEN_UP,
             insists: Cell::new(false),
             withdraws: Cell::new(false),
             outcome: Cell::new(Outcome::Declined),

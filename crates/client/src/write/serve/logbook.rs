@@ -62,9 +62,15 @@ impl Logbook {
         if let Some(posts) =
             self.posts.as_mut().filter(|it| is_due && it.log.has_room(posted.post, receipts_max))
         {
-            let runs = !posted.is_withdrawn() && !context.clock.now().has_passed(Some(posted.deadline_ms));
+            let is_overtaken = posted.may_be_given_up && posts.log.has_overtaken(posted.post);
+            let runs = !posted.is_withdrawn()
+                && !is_overtaken
+                && !context.clock.now().has_passed(Some(posted.deadline_ms));
             if runs && call.note_run(update, change).is_err() {
                 posted.note_outcome(Outcome::Declined);
+            }
+            if runs && update.has_overwritten() {
+                posts.log.note_overwrite(self.seq);
             }
             posts.used_at_s = context.unix_s();
             let outcome = posted.outcome().to_layout();
@@ -77,6 +83,14 @@ impl Logbook {
         // If it cannot have a receipt yet, a state at least moves the windows on, so that others can go.
         self.has_changed = true;
         true
+    }
+
+    /// Comes after each call that is no post.
+    #[inline]
+    pub fn note_run(&mut self, update: &Update) {
+        if let Some(posts) = self.posts.as_mut().filter(|_| update.has_overwritten()) {
+            posts.log.note_overwrite(self.seq);
+        }
     }
 
     /// The next state's log. It lets servers post if one `is_wished` for.

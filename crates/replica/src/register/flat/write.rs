@@ -40,6 +40,8 @@ pub struct FlatWrite<'f, 'a> {
     pub blobs: Blobs,
     /// The next state is to have an empty log of posts.
     pub opens_log: bool,
+    /// See [`State::unchanged`]. It is for the next state.
+    pub unchanged: u32,
 }
 
 /// How the race for a rank has ended.
@@ -78,7 +80,18 @@ impl<'a> Flat<'a> {
         let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[holder as usize]);
         let (asked, headers, blobs) = Default::default();
-        Some(FlatWrite { flat: self, next, order, holder, summary, asked, headers, blobs, opens_log: false })
+        Some(FlatWrite {
+            flat: self,
+            next,
+            order,
+            holder,
+            summary,
+            asked,
+            headers,
+            blobs,
+            opens_log: false,
+            unchanged: 0,
+        })
     }
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
@@ -265,7 +278,8 @@ impl<'a> FlatWrite<'_, 'a> {
         let Some(rank) = self.next.filter(|_| are_prompt && !has_log) else { return Raced::Unsent };
         let author = context.host.random().max(1);
         let history = self.history(entries.len());
-        let mut state = State { rank, author, blind, entries, history, ..State::default() };
+        let mut state =
+            State { rank, author, blind, unchanged: self.unchanged, entries, history, ..State::default() };
         if self.opens_log {
             state.posts = Some(Box::new(PostLog {
                 log: Log::open(self.summary.rank().seq),
