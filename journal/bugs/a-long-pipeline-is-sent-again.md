@@ -42,7 +42,7 @@ Tests: `gateway::pipelines`, and `a_client_is_not_kept_from_sending_however_long
 Test: `a_client_that_has_written_is_not_closed…`.
 
 **Cost.** Each such client keeps its small replies, and one value that it has begun to take, for as long as it stays connected. So enough of them keep others from large values, and no longer for only a minute.
-We found no design without one of the two. The rest of a begun value must be kept, or its connection ended: it cannot be read again, for it may have changed. And nothing tells such a client from a sound one before its reply is begun.
+([Since fixed](hoarders-deny-large-values.md), by parking those bytes in the pool.) We found no design without one of the two. The rest of a begun value must be kept, or its connection ended: it cannot be read again, for it may have changed. And nothing tells such a client from a sound one before its reply is begun.
 
 **Only redis-py was known to time its whole send.** Every library that names itself is now treated so, but for Node's two, GLIDE and Lettuce, and for one that has shown that it reads along. Test: `a_client_of_any_library_may_time_its_whole_send`.
 A library that could have waited now gets refusals beyond the backlog. GLIDE did at first, in an independent test.

@@ -473,7 +473,8 @@ impl Server {
     pub async fn scan_expiring(&self, cursor: u64, count: usize) -> Result<(u64, Vec<Bytes>), Error> {
         let (next, listed) = scan::weighed_page(&self.shared, cursor, count, self.deadline()).await?;
         let expiring = listed.into_iter().filter(|listed| listed.has_deadline && !listed.is_due);
-        Ok((next, expiring.map(|listed| self.shared.node.geometry.key_of(listed.key)).collect()))
+        let keys = expiring.map(|listed| self.shared.node.geometry.key_of(listed.key));
+        Ok((next, keys.filter(|key| crate::Database::of(key).is_some()).collect()))
     }
 
     /// A cursor for [`Server::scan_share`] that is anywhere in the share.

@@ -15,19 +15,25 @@ use crate::store::{Access, Store};
 const DEAF_AFTER: Duration = Duration::from_secs(60);
 /// The same for a client that has never written. It can send everything again without harm, so it may be closed.
 const READER_DEAF_AFTER: Duration = Duration::from_secs(1);
+/// From then on the replies of a client that has written are [parked](super::parking), if others need their memory.
+const PARK_AFTER: Duration = READER_DEAF_AFTER;
+/// Others wait while the pool is asked, so one that has refused is left alone for this long.
+const PARK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// The ways to give memory back.
 #[derive(Clone, Copy)]
 enum Step {
     Tidy,
     DropReads,
+    Park,
     RefuseLarge,
     RefuseAll,
     DropWrites,
 }
 
 /// The least harmful first.
-const STEPS: [Step; 5] = [Step::Tidy, Step::DropReads, Step::RefuseLarge, Step::RefuseAll, Step::DropWrites];
+const STEPS: [Step; 6] =
+    [Step::Tidy, Step::DropReads, Step::Park, Step::RefuseLarge, Step::RefuseAll, Step::DropWrites];
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// Declares what the connection holds, and waits until that fits. Returns whether it had to wait or give way.
@@ -57,7 +63,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 account.give_way();
             }
             if account.is_evicted() {
-                self.give_memory_back()?;
+                self.give_memory_back().await?;
                 account.readmit(self.holdings());
                 continue;
             }
@@ -74,14 +80,25 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
 
     fn holdings(&mut self) -> Holdings {
         let held_bytes = self.pipeline.held_bytes() + self.output.held_bytes();
-        let owed_bytes =
-            if self.is_deaf() { 0 } else { self.pipeline.owed_bytes() + self.output.owed_bytes() };
+        let may_park = self.may_park();
+        let owed_bytes = match self.is_deaf() {
+            true => 0,
+            false if may_park => self.pipeline.owed_bytes(),
+            false => self.pipeline.owed_bytes() + self.output.owed_bytes(),
+        };
         Holdings {
             input_bytes: self.intake.input.held_bytes(),
             owed_bytes,
             other_bytes: held_bytes - owed_bytes,
-            is_stale: self.untaken_for() >= DEAF_AFTER,
+            is_stale: may_park || self.untaken_for() >= DEAF_AFTER,
         }
+    }
+
+    fn may_park(&mut self) -> bool {
+        self.pipeline.has_had_write
+            && self.untaken_for() >= PARK_AFTER
+            && self.output.held_bytes() > RESERVE_BYTES
+            && self.session.store.worker.recently() >= self.may_park_at
     }
 
     fn is_deaf(&mut self) -> bool {
@@ -105,11 +122,10 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     /// After an eviction: frees some memory, in the least harmful way that is left.
-    #[cold]
-    fn give_memory_back(&mut self) -> io::Result<()> {
+    async fn give_memory_back(&mut self) -> io::Result<()> {
         let mut loose_bytes = self.session.store.account.holdings().loose_bytes();
         for step in STEPS {
-            self.take_step(step);
+            self.take_step(step).await;
             // The refusals come back into the pipeline, so what their going frees must not count as a gain.
             let enough_bytes = if let Step::RefuseAll = step { RESERVE_BYTES } else { loose_bytes - 1 };
             loose_bytes = loose_bytes.min(self.holdings().loose_bytes());
@@ -127,7 +143,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(())
     }
 
-    fn take_step(&mut self, step: Step) {
+    async fn take_step(&mut self, step: Step) {
         match step {
             Step::Tidy => {
                 self.pipeline.shrink();
@@ -137,6 +153,12 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             Step::DropReads => {
                 self.pipeline.drop_replies(Access::Read);
                 self.output.drop_replies(Access::Read);
+            }
+            Step::Park => {
+                let worker = self.session.store.worker.clone();
+                if self.may_park() && self.output.park(&worker).await.is_err() {
+                    self.may_park_at = worker.now() + PARK_AGAIN_AFTER;
+                }
             }
             Step::RefuseLarge => {
                 if self.pipeline.refuse_large() {

@@ -14,6 +14,7 @@ pub(crate) mod input;
 pub(crate) mod intake;
 mod memory;
 pub(crate) mod output;
+mod parking;
 mod pause;
 mod plain;
 mod rights;
@@ -77,6 +78,8 @@ struct Connection<R, W> {
     reviewed_at: Time,
     /// When the client was last seen to take replies or to have none waiting, and what had been written by then.
     taken: (Time, u64),
+    /// The pool has refused its replies, and is not asked again before this.
+    may_park_at: Time,
     /// Since the last turn.
     waited_for_room: Duration,
     stop: Option<Stop>,
@@ -115,6 +118,7 @@ pub async fn serve(
         may_await_close_at: now,
         reviewed_at: if has_waited_long { now.saturating_sub(waited) } else { now },
         taken: (now, 0),
+        may_park_at: now,
         waited_for_room: Duration::ZERO,
         stop: None,
         waiting: Waiting::default(),
@@ -135,11 +139,13 @@ pub async fn serve(
         connection.admission.leave();
         Box::pin(connection.close()).await
     };
-    tokio::select! {
+    let outcome = tokio::select! {
         biased;
         never = ending::watch_for_close(&caller, &worker) => never,
         outcome = work => outcome,
-    }
+    };
+    connection.output.parking.clear();
+    outcome
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {

@@ -7,12 +7,15 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
+use super::parking::Parking;
 use crate::resp::reply::{Listing, Protocol, Reply, in_twos, put_map_header, put_number};
 use crate::store::Access;
+use crate::worker::Worker;
 
 /// Encoding stops while this much waits to be written.
 pub const WRITE_BYTES: usize = 128 << 10;
@@ -20,6 +23,8 @@ pub const WRITE_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 64 << 10;
 /// About the most that the buffer grows to.
 const BUFFER_BYTES_MAX: usize = 2 * WRITE_BYTES;
+/// This much stays in the buffer when the rest is parked. Its going shows that the client reads again.
+const PROBE_BYTES: usize = 256;
 
 struct Queued {
     /// What is left to encode. The next piece is the last.
@@ -42,6 +47,8 @@ pub struct Output<W> {
     buffer: Vec<u8>,
     /// Where the unwritten bytes begin in `buffer`.
     start: usize,
+    /// It is sent after the buffer, and before the queue.
+    pub(super) parking: Parking,
     queue: VecDeque<Queued>,
     queued_bytes: usize,
     /// How many of the last in the queue are held back.
@@ -60,6 +67,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             writer,
             buffer: Vec::new(),
             start: 0,
+            parking: Parking::default(),
             queue: VecDeque::new(),
             queued_bytes: 0,
             held_back_count: 0,
@@ -81,6 +89,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
 
     /// Adds the buffer, as it will be when it has grown for these replies.
     fn with_buffer_bytes(&self, queued_bytes: usize) -> usize {
+        let queued_bytes = queued_bytes + self.parking.held_bytes();
         queued_bytes + (self.buffer.len() + queued_bytes).min(BUFFER_BYTES_MAX).max(self.buffer.capacity())
     }
 
@@ -94,12 +103,12 @@ impl<W: AsyncWrite + Unpin> Output<W> {
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.buffer.len() - self.start + self.queued_bytes
+        self.buffer.len() - self.start + self.parking.unsent_bytes() + self.queued_bytes
     }
 
     /// Whether there is something to write that is not held back.
     pub fn is_pending(&self) -> bool {
-        self.unflushed || !self.buffer.is_empty() || self.released_count() > 0
+        self.unflushed || !self.buffer.is_empty() || !self.parking.is_empty() || self.released_count() > 0
     }
 
     pub fn push(&mut self, reply: Reply, protocol: Protocol, access: Access, is_memory_ample: bool) {
@@ -108,7 +117,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         }
         let reply_bytes = reply.footprint_bytes();
         let may_begin = if is_memory_ample { reply_bytes <= PIECE_BYTES } else { reply.is_small() };
-        if may_begin && self.queue.is_empty() && self.buffer.len() < WRITE_BYTES {
+        if may_begin && self.queue.is_empty() && self.parking.is_empty() && self.buffer.len() < WRITE_BYTES {
             reply.encode(protocol, &mut self.buffer);
             return;
         }
@@ -146,6 +155,30 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         }
     }
 
+    /// Moves all that it holds to the [pool](super::parking), a buffer at a time. After an error it has kept the rest.
+    pub async fn park(&mut self, worker: &Rc<Worker>) -> Result<(), client::Error> {
+        self.release();
+        let unwritten = &self.buffer[std::mem::take(&mut self.start)..];
+        let (probe, rest) = unwritten.split_at(unwritten.len().min(PROBE_BYTES));
+        if !rest.is_empty() {
+            self.parking.push_front(Bytes::copy_from_slice(rest));
+        }
+        self.buffer = probe.to_vec();
+        loop {
+            self.parking.store(worker).await?;
+            if self.queue.is_empty() {
+                self.queue.shrink_to_fit();
+                return Ok(());
+            }
+            let probe = std::mem::take(&mut self.buffer);
+            self.encode_queued();
+            let encoded = std::mem::replace(&mut self.buffer, probe);
+            if !encoded.is_empty() {
+                self.parking.push_back(encoded.into());
+            }
+        }
+    }
+
     /// Runs beside a wait.
     pub async fn write_meanwhile(&mut self) -> ! {
         while self.is_pending() {
@@ -159,12 +192,17 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         if self.try_write().await.is_err() {
             (self.buffer, self.start, self.unflushed) = Default::default();
             (self.queue, self.queued_bytes, self.held_back_count) = Default::default();
+            self.parking.clear();
             self.is_broken = true;
         }
     }
 
     async fn try_write(&mut self) -> io::Result<()> {
-        self.encode_queued();
+        if self.parking.is_empty() {
+            self.encode_queued();
+        } else if self.buffer.is_empty() {
+            self.buffer = Box::pin(self.parking.pop()).await?.into();
+        }
         if self.start < self.buffer.len() {
             let count = self.writer.write(&self.buffer[self.start..]).await?;
             if count == 0 {
@@ -178,7 +216,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
             self.buffer.clear();
             self.start = 0;
         }
-        if self.buffer.is_empty() && self.released_count() == 0 {
+        if self.buffer.is_empty() && self.parking.is_empty() && self.released_count() == 0 {
             self.buffer = Vec::new();
             self.queue.shrink_to_fit();
             if self.unflushed {

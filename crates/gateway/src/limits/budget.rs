@@ -48,7 +48,7 @@ pub struct Holdings {
     pub input_bytes: usize,
     pub owed_bytes: usize,
     pub other_bytes: usize,
-    /// Its client has long taken no replies, so it is evicted before any that works.
+    /// Its client takes no replies, so it is evicted before any that works.
     pub is_stale: bool,
 }
 

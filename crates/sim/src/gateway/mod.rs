@@ -12,6 +12,7 @@ mod deadlines;
 mod events;
 mod given_up;
 mod handover;
+mod hoarders;
 mod later_commands;
 mod libraries;
 mod listings;
