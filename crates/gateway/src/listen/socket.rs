@@ -146,7 +146,7 @@ impl Delivery for Place {
         let closed = self.socket.0.ready(Interest::PRIORITY).map(drop);
         let Some(tls) = &self.tls else { return closed.boxed_local() };
         // The farewell is polled first, so that it knows the task from the start.
-        async { drop(select(pin!(tls.farewell()), pin!(closed)).await) }.boxed_local()
+        async { select(pin!(tls.farewell()), pin!(closed)).await.factor_first().0 }.boxed_local()
     }
 
     fn has_taken_leave(&self) -> bool {
