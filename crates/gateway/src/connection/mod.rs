@@ -248,8 +248,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 }
                 None => &TOO_FAR_AHEAD,
             };
-            self.session.doubts_database |= refused.would_leave(self.session.database());
-            self.pipeline.push_refused(refused, error, self.session.tracking.as_deref(), self.now);
+            let switches =
+                self.pipeline.push_refused(refused, error, self.session.tracking.as_deref(), self.now);
+            self.session.note_refused(switches);
             if !self.intake.backlog.is_refusing() {
                 self.refusal = None;
             }
@@ -261,9 +262,25 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         has_more_than_a_step
     }
 
+    /// Since when the first command has waited, other than behind a blocked one.
+    fn waiting_since(&self) -> Option<Time> {
+        Some(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
+    }
+
     fn turn_due_at(&self) -> Option<Time> {
-        self.intake
-            .turn_due_at(self.pipeline.waiting_since()?.max(self.session.store.task.unblocked_at.get()))
+        self.intake.turn_due_at(self.waiting_since()?, || self.pipeline.will_write())
+    }
+
+    /// Ends the turn's work in time for a client that would send its pipeline again.
+    fn limit_turn(&self) {
+        let (store, due_at) = (&self.session.store, self.turn_due_at());
+        let walk_until = self.intake.habits.silence_max().map(|limit| self.now + limit).or(due_at);
+        store.walk_until.set(walk_until.filter(|_| self.intake.may_pipeline_have_written()));
+        store.calls_until.set(self.intake.calls_end_at(
+            self.now,
+            self.waiting_since().unwrap_or(self.now),
+            due_at,
+        ));
     }
 
     fn refuse_rest_if_late(&mut self) {
@@ -299,10 +316,8 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.session.store.task.is_busy.set(true);
         let was_overdue = self.pipeline.overdue_since();
         self.session.store.begin_turn(self.now, std::mem::take(&mut self.admission.waited), was_overdue);
-        let silence_max =
-            self.intake.habits.silence_max().filter(|_| self.intake.may_pipeline_have_written());
-        self.session.store.walk_until.set(silence_max.map(|limit| self.now + limit).or(self.turn_due_at()));
-        let is_last = self.pipeline.has_one_command();
+        self.limit_turn();
+        let (is_last, is_tried) = (self.pipeline.has_one_command(), self.pipeline.is_next_tried());
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: false };
         let (worker, task) = (self.session.store.worker.clone(), self.session.store.task.clone());
         let (may_block, feed) = (self.pipeline.may_next_block(), Feed::of(&self.session));
@@ -323,17 +338,18 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         };
         let began_at = std::mem::replace(&mut self.now, worker.now());
         self.session.store.caller.wait().note_reply(self.now);
+        let has_failed = is_tried && replies.iter().any(Reply::is_unavailable_or_unknown);
         self.answer(replies, Turn { is_last, may_block, began_at });
-        self.end_turn().await
+        self.end_turn(has_failed).await
     }
 
     /// Comes once a turn's replies are in the output.
-    async fn end_turn(&mut self) -> io::Result<()> {
+    async fn end_turn(&mut self, has_failed: bool) -> io::Result<()> {
         self.waited_for_room = Duration::ZERO;
         self.follow_waiting()?;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
-        if store.end_turn(self.now) {
+        if store.end_turn(self.now, has_failed) {
             store.caller.wait().note_hold_up(self.now + REFILL_TIME);
             if store.is_overdue() {
                 Box::pin(self.read_backlog(self.intake.input.parsed_bytes)).await?;
@@ -353,8 +369,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.admission.leave();
         let reading = self.pipeline.is_empty() && !self.intake.input.is_closed;
         let is_lull = self.pipeline.is_empty() && self.intake.input.is_between_requests();
-        if is_lull && self.session.doubts_database && !self.session.quitting {
-            // A client that goes on regardless selects its database again on a new connection.
+        let is_held_up = !self.session.refused_switches.is_empty() && !self.session.quitting;
+        if is_lull && is_held_up && self.intake.may_be_ended() {
+            // A client that goes on regardless sets all that again on a new connection.
             self.session.quitting = true;
             return Ok(());
         } else if is_lull {
