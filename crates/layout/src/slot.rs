@@ -42,7 +42,8 @@ pub struct Summary {
     /// This state's step began, as far as the subject goes, with a put that had no condition.
     pub blind: bool,
     /// The record has something that the next state must carry on, such as a view history. So nobody writes from
-    /// the summary alone. It is also set where only the record could show that an empty bucket is [unchanged](crate::State::unchanged).
+    /// the summary alone. It is also set for a state that is both blind and guarded: see [`Summary::is_sure`]. And so it is
+    /// where only the record could show that an empty bucket is [unchanged](crate::State::unchanged).
     pub read_record: bool,
     /// The subject has the first version of this state's step and no deadline, and is no collection.
     pub plain: bool,
@@ -67,13 +68,21 @@ impl Summary {
             blind: state.blind,
             unborn: state.unborn,
             outlying: state.entries.iter().any(Entry::may_be_outlying),
-            read_record: state.has_more_than_entries() || (subject.is_none() && state.unchanged > 0),
+            read_record: state.has_more_than_entries()
+                || (state.blind && state.guarded)
+                || (subject.is_none() && state.unchanged > 0),
         }
     }
 
     #[inline]
     pub fn rank(&self) -> Rank {
         self.vote.rank
+    }
+
+    /// For a blind state: true if its step certainly did not depend on the time, and [could not be given up](crate::State::allow_for_giving_up).
+    #[inline]
+    pub fn is_sure(&self) -> bool {
+        self.read_record && !self.neighbours
     }
 
     /// False if the key is certainly absent.

@@ -191,9 +191,10 @@ impl Omission {
             }
             Action::Run if is_open => self.run(world)?,
             Action::BeAbsorbed if is_open && leaves == Value::Newer && world.latest().blind => {
-                let rank = world.latest().rank;
+                // Only the older write can have been given up.
+                let (rank, is_sure) = (world.latest().rank, world.latest().value != Value::Older);
                 let is_hasty = self == Omission::LaterBase && Some(rank) > ceiling;
-                world.later.is_answered = may_absorb(rank, ceiling) || is_hasty;
+                world.later.is_answered = may_absorb(rank, is_sure, ceiling) || is_hasty;
             }
             Action::HearOfCommit if is_open => {
                 world.later.is_answered = world.chain[..world.committed].iter().any(|it| Some(it.rank) == own)

@@ -157,7 +157,7 @@ impl World {
                 self.witness(puts, told_late?);
             }
             Kind::Absorbed if state.put_late.is_some() && state.rank > ceiling => {
-                (may_absorb(rank(state.rank), Some(rank(ceiling)))
+                (may_absorb(rank(state.rank), false, Some(rank(ceiling)))
                     || flaw == Some(Flaw::AbsorbedByEarlierTime))
                 .then_some(())?;
                 began_late.then(|| self.witness(puts - 1, true));

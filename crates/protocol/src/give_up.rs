@@ -23,11 +23,12 @@ pub fn has_outrun<T>(rank: Rank, log: Option<&Log<T>>, ceiling: Option<Rank>) ->
     lets_read(rank, ceiling) && ceiling.is_some_and(bars_posts)
 }
 
-/// Whether the put that has made the state at `rank` may stand in for one with this `ceiling`. Its base must not have been
-/// committed when that began. It has then looked for its caller, and read the clock, since.
+/// Whether the put that has made the state at `rank` may stand in for one with this `ceiling`. It `is_sure` if it neither
+/// depends on the time nor can have been given up. Of any other, not even the base may have been committed when that began. It
+/// has then looked for its caller, and read the clock, since.
 #[inline]
-pub fn may_absorb(rank: Rank, ceiling: Option<Rank>) -> bool {
-    ceiling.is_some_and(|ceiling| rank > ceiling && rank.seq > ceiling.seq + 1)
+pub fn may_absorb(rank: Rank, is_sure: bool, ceiling: Option<Rank>) -> bool {
+    ceiling.is_some_and(|ceiling| rank > ceiling && (is_sure || rank.seq > ceiling.seq + 1))
 }
 
 impl<T> Log<T> {

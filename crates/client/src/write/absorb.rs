@@ -3,8 +3,8 @@
 //! Such a put is ordered just before the other, where nobody can see it. That moment lies within the call if the
 //! other was not yet committed when the call began, and is committed when it ends.
 //!
-//! Not even the other's base [may have been committed](may_absorb) by then. A put that depends on the time takes effect just
-//! after the commit of its base. And the other may be the caller's own earlier put, which it has given up on its way.
+//! Usually not even the other's base [may have been committed](may_absorb) by then. A put that depends on the time takes effect
+//! just after the commit of its base. And the other may be the caller's own earlier put, which it has given up on its way.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -127,13 +127,15 @@ fn note_ceiling(step: &Step, batch: &Batch) {
 fn absorbs(other: &Summary, call: &Call) -> bool {
     call.needs == Needs::Nothing
         && call.posted.is_none()
-        && stands_in(other, call.keys[0].1, call.ceiling.get())
+        && stands_in(other, call.keys[0].1, call.ceiling.get(), call.recall.is_some())
 }
 
 /// Whether the committed state `other` stands in for a put of `key` without a condition.
 #[inline]
-pub fn stands_in(other: &Summary, key: Fingerprint, ceiling: Option<Rank>) -> bool {
-    other.blind && other.subject == Some(key) && may_absorb(other.rank(), ceiling)
+pub fn stands_in(other: &Summary, key: Fingerprint, ceiling: Option<Rank>, may_give_up: bool) -> bool {
+    // A put that may be given up is never posted, and so gains little by trusting a summary that an earlier build may have made.
+    let is_sure = other.is_sure() && !may_give_up;
+    other.blind && other.subject == Some(key) && may_absorb(other.rank(), is_sure, ceiling)
 }
 
 /// Ends the puts without a condition that another such put of their key has overtaken, and drops them.

@@ -532,6 +532,11 @@ async fn attempt(
         ..plan.next_state(step, base)
     };
     rivals.advise(&mut state, batch)?;
+    // Only a guard tells those who would be absorbed that this batch has a time, before which they must have begun.
+    state.blind &= guarded || !rests_on_time;
+    if batch.iter().any(|call| call.recall.is_some()) {
+        state.allow_for_giving_up();
+    }
     let prepared = register::prepare(step, plan, state, tier).await?;
     recall::look(batch.iter().filter(|call| call.has_changed()).filter_map(|call| call.recall.as_ref()))
         .await;

@@ -312,7 +312,8 @@ impl<'a> QuickWrite<'a> {
     }
 
     fn is_absorbed(&self, other: &Summary, ceiling: Option<Rank>) -> bool {
-        self.terms.needs == Needs::Nothing && absorb::stands_in(other, self.keys[0].1, ceiling)
+        self.terms.needs == Needs::Nothing
+            && absorb::stands_in(other, self.keys[0].1, ceiling, self.terms.recall.is_some())
     }
 
     /// Leaves what it knows to the bucket's next write.
@@ -374,6 +375,7 @@ impl<'a> QuickWrite<'a> {
             return Attempt::Unusual;
         }
         // It may stand in for other puts of its key.
+        write.may_be_given_up = recall.is_some();
         let is_subject = made.entries.first().is_some_and(|it| it.fingerprint == self.keys[0].1);
         let written =
             write.next_rank().zip(self.shared.cache.written(self.keys[0].1, &made.entries, &write.blobs));

@@ -28,6 +28,8 @@ fn a_put_runs_again_if_the_one_that_absorbed_it_cannot_be_confirmed() {
         });
         let meanwhile = async {
             has_looked.await?;
+            // The base of the first is older than the writer's put, so only the second can stand in for that.
+            done(put(pool, &rival, 0).await)?;
             done(put(pool, &rival, 0).await)?;
             pool.network.cut(
                 Some(rival.process.clone()),

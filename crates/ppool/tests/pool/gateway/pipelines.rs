@@ -122,12 +122,13 @@ fn a_pipeline_runs_to_its_end_though_its_replies_draw_a_reset() {
 fn a_pipeline_runs_to_its_end_though_its_client_has_left_before_the_first_write(transport: Transport) {
     let mut pool = Pool::start(&["--gateways", "0"]);
     let gateway = transport.spawn_gateway(&mut pool, &["--timeout-ms", "60000"]);
-    let (mut wire, mut leaver) = (gateway.connect(), gateway.connect());
+    let mut wire = gateway.connect();
     wire.expect("GET b => $-1");
     ["box0", "box1", "box2"].iter().for_each(|name| pool.freeze(name));
-    leaver.expect("PING => +PONG");
+    // It has never waited for a reply, so its close is no giving up.
+    let mut leaver = gateway.connect();
     leaver.send(&"INCR a\r\nINCR b\r\n".repeat(150)).unwrap();
-    drop(leaver);
+    leaver.0.get_mut().close_side();
     ["box0", "box1", "box2"].iter().for_each(|name| pool.thaw(name));
     testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
 }

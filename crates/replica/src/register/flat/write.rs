@@ -42,6 +42,8 @@ pub struct FlatWrite<'f, 'a> {
     pub opens_log: bool,
     /// See [`State::unchanged`]. It is for the next state.
     pub unchanged: u32,
+    /// See [`State::allow_for_giving_up`].
+    pub may_be_given_up: bool,
 }
 
 /// How the race for a rank has ended.
@@ -91,6 +93,7 @@ impl<'a> Flat<'a> {
             blobs,
             opens_log: false,
             unchanged: 0,
+            may_be_given_up: false,
         })
     }
 
@@ -285,6 +288,9 @@ impl<'a> FlatWrite<'_, 'a> {
                 log: Log::open(self.summary.rank().seq),
                 used_at_s: context.unix_s(),
             }));
+        }
+        if self.may_be_given_up {
+            state.allow_for_giving_up();
         }
         state.note_floor(self.flat.era.map.partition(self.flat.bucket.partition).floor);
         let Some(earmarks) = self.earmark(&state) else { return Raced::Unsent };
