@@ -173,7 +173,8 @@ fn the_write_that_stood_in_for_a_put_is_never_undone() {
         });
         let overtake = async {
             looks.await?;
-            story.tell(&[Wait(5), DieAt(THIRD, swaps_head)]).await
+            // Only the second has a base that is later than the put. Neither writer lives to secure anything.
+            story.tell(&[Wait(5), DieAt(THIRD, swaps_head), DieAt(THIRD, swaps_head)]).await
         };
         let (absorbed, overtaken) = futures::join!(put(pool, &rival, 0), overtake);
         overtaken.and(done(absorbed))?;
