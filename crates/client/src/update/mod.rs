@@ -3,10 +3,11 @@
 pub(crate) mod collection;
 mod collections;
 pub(crate) mod desk;
+mod fields;
 mod intents;
 pub(crate) mod large_tags;
 mod layers;
-mod limits;
+pub(crate) mod limits;
 pub(crate) mod node_cache;
 mod overflow;
 mod span;
@@ -25,8 +26,8 @@ use protocol::{Generation, Rank, Timeline, View};
 use replica::{Blobs, Era, Node, PoolTime, Stamp};
 use smallvec::SmallVec;
 
-pub(crate) use self::collections::Sequel;
 pub use self::collections::WRONG_KIND;
+pub(crate) use self::collections::{Sequel, stop};
 use self::desk::Desk;
 pub use self::intents::Noted;
 pub(crate) use self::intents::{ShortValues, Staged, Wording, short_values};
@@ -133,6 +134,8 @@ pub struct Update {
     pub(crate) supersedes: bool,
     /// The last call was an increment.
     pub(crate) has_only_added: bool,
+    /// [Fields have lapsed](Update::lapse_fields) in the running call.
+    has_lapsed_fields: bool,
     /// The keys that calls have given new deadlines, of which no reader knows yet. Each says whether its call was such that
     /// to miss it is the same as to find the key expired.
     new_deadlines: Vec<(Fingerprint, bool)>,
@@ -245,6 +248,7 @@ impl Update {
             has_only_read: false,
             supersedes: false,
             has_only_added: false,
+            has_lapsed_fields: false,
             new_deadlines: Vec::new(),
             is_tied_to_time: Cell::new(false),
             ahead_ms: Cell::new(None),
@@ -321,6 +325,7 @@ impl Update {
             self.run = Err(PANICKED);
         }
         self.has_only_read = self.run != Ok(true);
+        let has_expired = std::mem::take(&mut self.has_lapsed_fields) || has_expired;
         self.run = self.run.map(|has_changed| has_changed || has_expired);
         self.refuse_if_disputed();
         if is_blocked(must_expire || self.run == Ok(true)) {
@@ -452,6 +457,11 @@ impl Update {
     /// Whether the last call made a change that may not use the reserves.
     pub(crate) fn has_grown(&self) -> bool {
         matches!(self.run, Ok(_) | Err(MOVED)) && self.tier == Tier::Put
+    }
+
+    /// The last reserve that the last call may use, whatever the others in its step do.
+    pub(crate) fn reserve_of_call(&self) -> Tier {
+        if self.run.is_ok() && !self.has_only_read { self.tier } else { Tier::Settle }
     }
 
     /// Whether some call has learnt of the time more than that a deadline is still ahead. Its answer may then be
@@ -674,6 +684,13 @@ impl Update {
     /// Sets or clears a key's deadline without rewriting its value. Returns whether the key was present.
     pub fn expire(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
         self.supersede();
+        let expiry = self.expiry_to_store(key.as_ref(), expiry);
+        self.store_expiry(key, expiry)
+    }
+
+    /// The same for a caller who has seen to it that a hash still ends with its last field.
+    #[doc(hidden)]
+    pub fn store_expiry(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
         let deadline_ms = self.deadline_ms(expiry);
         let was_present = self.expire_at(key.as_ref(), deadline_ms);
         self.delete_if_passed(key.as_ref(), deadline_ms);
