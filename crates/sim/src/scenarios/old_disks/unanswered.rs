@@ -166,15 +166,17 @@ fn the_write_that_stood_in_for_a_put_is_never_undone() {
         let (story, rival) = (Story::new(pool, caller, Replica::POSITIONS), new_server(pool).await?);
         story.tell(&[KillMender, Miss(0)]).await?;
         done(get(pool, &rival, 0).await)?;
-        story.tell(&[Wait(150), Shelve(OLD)]).await?;
+        story.tell(&[Wait(150)]).await?;
         let looks = upon(pool, |pool, access, place| {
             let strikes = matches!(place, Place::Head { .. }) && is_from(access, Role::Server);
             strikes.then(|| access.sender.pause_until(pool.world.now() + ms(60))).is_some()
         });
         let overtake = async {
             looks.await?;
-            // Only the second has a base that is later than the put. Neither writer lives to secure anything.
-            story.tell(&[Wait(5), DieAt(THIRD, swaps_head), DieAt(THIRD, swaps_head)]).await
+            story.tell(&[Wait(5)]).await?;
+            // A put stands in only from a later base. This one leaves the key as it is, also on the old disk.
+            done(put(pool, &story.writer(), 1).await)?;
+            story.tell(&[Shelve(OLD), DieAt(THIRD, swaps_head)]).await
         };
         let (absorbed, overtaken) = futures::join!(put(pool, &rival, 0), overtake);
         overtaken.and(done(absorbed))?;
