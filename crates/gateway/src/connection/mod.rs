@@ -14,6 +14,7 @@ pub(crate) mod input;
 pub(crate) mod intake;
 mod memory;
 pub(crate) mod output;
+mod parking;
 mod pause;
 mod plain;
 mod rights;
@@ -29,7 +30,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::admission::Admission;
 use self::answers::Turn;
-use self::ending::Stop;
+use self::ending::{Stop, Waiting};
 use self::feed::Feed;
 use self::input::{Input, PARSE_BYTES_MAX};
 use self::intake::{Intake, Replies, SOCKETS_BYTES_MAX, Taken};
@@ -77,9 +78,12 @@ struct Connection<R, W> {
     reviewed_at: Time,
     /// When the client was last seen to take replies or to have none waiting, and what had been written by then.
     taken: (Time, u64),
+    /// The pool has refused its replies, and is not asked again before this.
+    may_park_at: Time,
     /// Since the last turn.
     waited_for_room: Duration,
     stop: Option<Stop>,
+    waiting: Waiting,
     admission: Admission,
     /// What the commands that are being refused by count are told, unless they have found no room.
     refusal: Option<Reply>,
@@ -114,8 +118,10 @@ pub async fn serve(
         may_await_close_at: now,
         reviewed_at: if has_waited_long { now.saturating_sub(waited) } else { now },
         taken: (now, 0),
+        may_park_at: now,
         waited_for_room: Duration::ZERO,
         stop: None,
+        waiting: Waiting::default(),
         admission: Admission::after(waited_at_door),
         refusal: None,
         lead: Lead::default(),
@@ -133,11 +139,13 @@ pub async fn serve(
         connection.admission.leave();
         Box::pin(connection.close()).await
     };
-    tokio::select! {
+    let outcome = tokio::select! {
         biased;
         never = ending::watch_for_close(&caller, &worker) => never,
         outcome = work => outcome,
-    }
+    };
+    connection.output.parking.clear();
+    outcome
 }
 
 impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
@@ -338,6 +346,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// Comes once a turn's replies are in the output.
     async fn end_turn(&mut self, has_failed: bool) -> io::Result<()> {
         self.waited_for_room = Duration::ZERO;
+        self.follow_waiting()?;
         let store = &self.session.store;
         // This comes before the replies are written, so that what the client sends in answer is not overdue.
         if store.end_turn(self.now, has_failed) {
@@ -393,13 +402,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 || worker.has_resumed_after(self.reviewed_at)
                 || ((is_stopping || writing) && worker.recently() >= look_again_at)
         };
-        // This is polled only if there is nothing to read.
-        let rest = async {
-            if is_lull {
-                caller.wait().note_idle(worker.recently());
-            }
-            until(must_look_again).await
-        };
         let taken = Replies { written_bytes: self.output.written_bytes, are_waiting: true };
         let read =
             async { if reading { self.intake.input.read().await } else { self.intake.read_on(taken).await } };
@@ -410,7 +412,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             read = read => read?,
             () = account.eviction() => {}
             () = feed.news(unsent_bytes) => {}
-            () = rest => {}
+            () = until(must_look_again) => {}
         }
         fabric::tcp::expect_more();
         if !self.pipeline.is_empty() {
