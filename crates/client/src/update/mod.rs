@@ -130,6 +130,10 @@ pub struct Update {
     rests_on_time: bool,
     /// The last call changed nothing itself, though it may have found a key expired.
     pub(crate) has_only_read: bool,
+    /// The last call [supersedes](Update::supersede).
+    pub(crate) supersedes: bool,
+    /// The last call was an increment.
+    pub(crate) has_only_added: bool,
     /// [Fields have lapsed](Update::lapse_fields) in the running call.
     has_lapsed_fields: bool,
     /// The keys that calls have given new deadlines, of which no reader knows yet. Each says whether its call was such that
@@ -220,7 +224,9 @@ impl Update {
             next_write: WriteId(host.random()),
             first_version: version,
             version,
-            last_change: Version(version.0 - 1),
+            last_change: Version(
+                (version.0 - 1).saturating_sub(u64::from(base.unchanged) * Version::POSITIONS),
+            ),
             rank: base.rank,
             generation: era.group(bucket).generation(),
             timeline: era.map.timeline,
@@ -240,6 +246,8 @@ impl Update {
             began_lifetime: Cell::new(false),
             rests_on_time: false,
             has_only_read: false,
+            supersedes: false,
+            has_only_added: false,
             has_lapsed_fields: false,
             new_deadlines: Vec::new(),
             is_tied_to_time: Cell::new(false),
@@ -269,9 +277,23 @@ impl Update {
         }
     }
 
-    /// The base only added a [guard](crate::guard) to the state before it, so absent keys keep their witness.
-    pub(crate) fn overlook_guard(&mut self) {
-        self.last_change.0 -= Version::POSITIONS;
+    /// The base only added a [guard](crate::guard) to the state before it, so absent keys keep their witness. That state
+    /// had this count of [unchanged](State::unchanged) ones.
+    pub(crate) fn overlook_guard(&mut self, unchanged: u32) {
+        self.last_change.0 =
+            self.last_change.0.saturating_sub((1 + u64::from(unchanged)) * Version::POSITIONS);
+    }
+
+    /// The caller counts on its keys being as this run leaves them, even if it changes nothing. So no write that was given up
+    /// before the call may land after it. That [usually takes a write](protocol::give_up).
+    #[doc(hidden)]
+    pub fn supersede(&mut self) {
+        self.supersedes = true;
+    }
+
+    /// Whether no increment that was given up before the last call may follow it.
+    pub(crate) fn has_overwritten(&self) -> bool {
+        self.supersedes || (self.run.is_ok() && !self.has_only_read && !self.has_only_added)
     }
 
     /// Runs one call, and undoes it if it fails. Returns whether it changed anything.
@@ -281,6 +303,7 @@ impl Update {
         self.run = Ok(false);
         self.tier = Tier::Delete;
         self.staging = None;
+        (self.supersedes, self.has_only_added) = (false, false);
         self.move_time_on();
         let must_expire = needs != Needs::Nothing && !self.expire_keys(keys);
         // A transaction is judged when its change runs. Its other calls must go through, whatever the time.
@@ -322,6 +345,7 @@ impl Update {
         }
         if self.run.is_err() {
             (self.entries, self.last_change, *self.stamp.get_mut()) = before;
+            self.supersedes = false;
             overflowing.inspect(|key| self.overflow(key));
         }
         // A transaction closes its keys instead.
@@ -646,6 +670,7 @@ impl Update {
     /// Removes the key. Returns whether it was present.
     pub fn delete(&mut self, key: impl AsRef<[u8]>) -> bool {
         let key = key.as_ref();
+        self.supersede();
         if let Some(excerpt) = self.excerpt_of(key) {
             return excerpt.delete(key);
         }
@@ -658,6 +683,7 @@ impl Update {
 
     /// Sets or clears a key's deadline without rewriting its value. Returns whether the key was present.
     pub fn expire(&mut self, key: impl AsRef<[u8]>, expiry: Expiry) -> bool {
+        self.supersede();
         let expiry = self.expiry_to_store(key.as_ref(), expiry);
         self.store_expiry(key, expiry)
     }

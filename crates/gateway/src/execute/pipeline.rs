@@ -425,6 +425,9 @@ impl Pipeline {
         if self.has_functions || session.tracking.is_some() {
             Box::pin(self.prepare(session)).await;
         }
+        if session.store.doubts_events() && self.may_use_events() {
+            Box::pin(session.store.learn_events()).await;
+        }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
@@ -519,6 +522,12 @@ impl Pipeline {
             1 + self.waiting.iter().skip(1).take_while(|it| tag.is_some() && first_tag(it) == tag).count();
         let others = self.waiting.iter().skip(on_tag).take_while(|it| !goes_far(it)).count();
         if goes_far(&self.waiting[0]) { on_tag } else { on_tag + others }
+    }
+
+    /// Whether a command that waits goes by the setting of keyspace events.
+    fn may_use_events(&self) -> bool {
+        let mut requests = self.waiting.iter().flat_map(|it| &it.request);
+        requests.any(|it| it.writes() == Some(true) || matches!(it.command.name, "exec" | "config"))
     }
 
     pub fn finish(&mut self, reply: Reply) -> Done {

@@ -10,11 +10,10 @@ use proptest::prelude::*;
 use super::mailbox::{Gap, Mailbox};
 use super::outbox::{Note, Receipt};
 use super::state::{End, Peer, State};
-use super::{BEAT, BEAT_GAP_MAX, are_acknowledged};
+use super::{BEAT, BEAT_GAP_MAX, PATIENCE_BEATS, are_acknowledged};
 use crate::pubsub::message::{Kind, Message};
 use crate::resp::reply::Reply;
 
-const PATIENCE_BEATS: u32 = 9;
 const MEMORY_BYTES: usize = 1 << 20;
 static CHANNEL: Bytes = Bytes::from_static(b"seats");
 
@@ -50,7 +49,13 @@ struct Pair {
 
 impl Pair {
     fn new() -> Pair {
-        let [source, mut follower] = [1, 2].map(|id| State::new(id, MEMORY_BYTES, PATIENCE_BEATS));
+        Pair::with_timeouts([PATIENCE_BEATS; 2])
+    }
+
+    /// Half of the source's, and half of the follower's.
+    fn with_timeouts(beats: [u32; 2]) -> Pair {
+        let [source, mut follower] =
+            [(1, beats[0]), (2, beats[1])].map(|(id, beats)| State::new(id, MEMORY_BYTES, beats));
         let mut pair =
             Pair { mailbox: subscribe(&mut follower, 1), source, follower, link: None, now: Time::ZERO };
         pair.publish("before the subscription");
@@ -127,6 +132,52 @@ fn a_source_that_dies_closes_nobody_but_one_out_of_reach_does() {
     }
 }
 
+#[test]
+fn a_source_that_has_committed_messages_closes_subscribers_unless_it_says_farewell() {
+    for (says_farewell, outcome) in [(true, Ok(())), (false, Err(Gap::LinkLost))] {
+        let mut pair = Pair::new();
+        let bystander = pair.follower.subscribers.mailboxes.entry(2).or_default().clone();
+        pair.follower.subscribers.add(2, Kind::Channel, &"other".into());
+        bystander.confirm();
+        assert!(!pair.source.may_commit(&message("sold")), "the follower has not been warned");
+        pair.exchange();
+        assert!(pair.source.may_commit(&message("sold")));
+        says_farewell.then(|| pair.source.say_farewell());
+        pair.exchange();
+        pair.cut();
+        pair.beats(1);
+        assert_eq!(pair.follower.is_sure(), says_farewell);
+        pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
+        assert_eq!([pair.mailbox.check(), bystander.check()], [outcome, Ok(())]);
+        assert!(pair.follower.is_sure());
+    }
+}
+
+#[test]
+fn the_messages_of_writes_that_a_follower_does_not_want_cost_it_nothing() {
+    let (mut pair, unwanted) = (Pair::new(), [Message { channel: "other".into(), ..Message::default() }]);
+    assert!(pair.source.may_commit(&unwanted));
+    pair.source.withhold(&unwanted);
+    pair.exchange();
+    pair.cut();
+    pair.follower.beat(pair.now, Some(Vec::new()), Time::ZERO);
+    assert_eq!(pair.mailbox.check(), Ok(()));
+}
+
+#[test]
+fn a_loss_closes_subscribers_whether_or_not_their_link_is_up() {
+    for (is_linked, lost) in
+        [true, false].into_iter().flat_map(|it| [(it, None), (it, Some(message("sold")))])
+    {
+        let mut pair = Pair::new();
+        (!is_linked).then(|| pair.cut());
+        pair.source.own_up_to_loss(lost.as_ref().map(|[message]| message));
+        (!is_linked).then(|| pair.link());
+        pair.exchange();
+        assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
+    }
+}
+
 /// It may live on where it cannot be reached, and answer writes whose messages it cannot send.
 #[test]
 fn a_source_that_falls_silent_before_it_is_gone_closes_subscribers() {
@@ -174,10 +225,19 @@ fn a_gateway_that_has_come_and_gone_closes_subscribers_only_if_that_was_in_a_gap
     }
 }
 
-/// Only the source has seen their link end, and the follower beats as seldom as it can without a gap.
 #[test]
 fn a_follower_is_no_longer_sure_when_its_source_goes_on_without_it() {
-    let mut pair = Pair::new();
+    expect_doubt_in_time(Pair::new());
+}
+
+#[test]
+fn a_follower_is_no_longer_sure_in_time_if_the_timeouts_differ() {
+    expect_doubt_in_time(Pair::with_timeouts([PATIENCE_BEATS, 200]));
+    expect_doubt_in_time(Pair::with_timeouts([200, PATIENCE_BEATS]));
+}
+
+/// Only the source has seen their link end, and the follower beats as seldom as it can without a gap.
+fn expect_doubt_in_time(mut pair: Pair) {
     pair.source.unlink(pair.link.unwrap().0);
     let mut answer = Box::pin(are_acknowledged(pair.publish("lost")));
     for beat in 1.. {
