@@ -127,6 +127,23 @@ fn a_gateway_that_reaches_one_box_gives_up_its_hash_slots() {
     play(3, 0..2);
 }
 
+/// The others' pulses stand still on the box that it has left.
+#[test]
+fn a_gateway_that_is_cut_off_together_with_one_box_gives_up_its_hash_slots() {
+    play_on(3, async |cluster, victim| {
+        for gateway in 0..GATEWAYS {
+            cluster.cut(gateway, if gateway == victim { 0..2 } else { 2..3 });
+        }
+        let (network, process) = (&cluster.pool.network, &cluster.gateways[victim].process);
+        for witness in &network.witnesses {
+            network.cut(Some(process.clone()), Some(witness.process()), fabric::Time::MAX);
+        }
+        cluster.pool.world.sleep(ms(6000)).await;
+        // The other two have a run of hash slots each.
+        cluster.expect(victim, "CLUSTER SLOTS", "*2").await
+    });
+}
+
 #[test]
 fn a_gateway_that_reaches_no_box_sends_its_clients_away() {
     play(3, 0..3);
