@@ -43,6 +43,7 @@ pub mod sorted_sets;
 mod streams;
 pub mod strings;
 mod subcommand;
+mod superseding;
 pub mod tracking;
 mod unsupported;
 
@@ -768,6 +769,13 @@ impl Request {
 
     /// Runs a command that [runs on a draft](Request::runs_on_draft), which must cover all its keys.
     pub fn apply(&self, draft: &mut Draft) -> Reply {
+        match self.trail.as_deref().filter(|_| self.may_use_other_keys()) {
+            Some(trail) => tracking::follow_keys(trail, draft, |draft| self.run_on(draft)),
+            None => self.run_on(draft),
+        }
+    }
+
+    fn run_on(&self, draft: &mut Draft) -> Reply {
         let (run, writes) = match self.command.action {
             Action::Keyed { run, writes, .. } => (run, writes),
             Action::Publish => (Run::Function(pubsub::publish_on_commit), false),
@@ -778,7 +786,7 @@ impl Request {
             return Reply::Nil;
         }
         draft.begin_command(self.keys());
-        Reply::of(match run {
+        let reply = Reply::of(match run {
             Run::Function(run) if writes && draft.events.are_on() => {
                 let (answer, effects) = draft.observe(self.keys(), |draft| run(draft, &self.words));
                 events::send(draft, self.command.name, &self.words, &effects);
@@ -797,7 +805,10 @@ impl Request {
                 let run = |draft: &mut Draft| scripts::run(draft, binding, naming, &self.words, access, call);
                 tracking::observe(self.trail.as_deref().filter(|_| writes), draft, run)
             }
-        })
+        });
+        draft.supersedes |=
+            writes && !self.is_script() && !matches!(reply, Reply::Error(_)) && self.supersedes();
+        reply
     }
 }
 

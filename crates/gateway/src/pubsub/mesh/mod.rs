@@ -17,8 +17,10 @@
 //!   the count. If that is more than the follower can account for, it closes its subscribers. It also does if a source
 //!   that may owe it messages stays unheard or is gone, or if one has come and gone during a gap in its own beats.
 //!
-//! A source whose process ends thus closes nobody: what it had not sent, it had not answered either.
+//! A source whose process ends had not answered what it had not sent. So it closes nobody, unless a write may stand without
+//! its messages: see `state/losses.rs`.
 
+mod event_setting;
 #[cfg(fuzzing)]
 pub mod garbage;
 mod lapses;
@@ -33,8 +35,8 @@ mod topics;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -56,8 +58,10 @@ use crate::pubsub::waiters::Waiters;
 use crate::resp::reply::Reply;
 
 const BEAT: Duration = Roster::<Contact>::BEAT;
-/// A dead gateway's card is gone in fewer.
-const PATIENCE_BEATS_MIN: u32 = 9;
+/// For so many beats a link may be missing. A dead gateway's card is gone in fewer. A follower counts on its sources'
+/// patience, so it is the same for all gateways, whatever their timeouts.
+const PATIENCE_BEATS: u32 = 9;
+const PATIENCE: Duration = BEAT.saturating_mul(PATIENCE_BEATS);
 /// The others take a gateway for dead only after a longer time without a beat.
 const BEAT_GAP_MAX: Duration = BEAT.saturating_mul(4);
 
@@ -81,10 +85,10 @@ pub struct Mesh {
     sure_until: Mutex<Time>,
     /// The deadline of a command.
     timeout: Duration,
-    patience: Duration,
-    /// These two are the state's, and spare writers its lock.
+    /// These three are the state's, and spare writers its lock.
     awaited_elsewhere: Arc<KeyFilter>,
     events: AtomicU16,
+    events_trusted_until_us: AtomicU64,
     /// At each beat, and when a link has come or gone.
     changed: Notify,
     dial_now: Notify,
@@ -93,8 +97,8 @@ pub struct Mesh {
 impl Mesh {
     /// Subscriptions may take `memory_bytes`, and so may the messages that subscribers have not taken.
     pub fn new(id: u64, memory_bytes: usize, timeout: Duration, events: Events) -> Arc<Mesh> {
-        let patience_beats = ((timeout / 2).div_duration_f32(BEAT) as u32).max(PATIENCE_BEATS_MIN);
-        let mut state = State::new(id, memory_bytes, patience_beats);
+        let doubt_beats_max = ((timeout / 2).div_duration_f32(BEAT) as u32).max(PATIENCE_BEATS);
+        let mut state = State::new(id, memory_bytes, doubt_beats_max);
         state.own.events.1 = events;
         Arc::new(Mesh {
             waiters: Waiters::default(),
@@ -102,9 +106,9 @@ impl Mesh {
             state: Mutex::new(state),
             shown_at: Mutex::default(),
             sure_until: Mutex::default(),
-            patience: BEAT * patience_beats,
             timeout,
             events: events.0.into(),
+            events_trusted_until_us: 0.into(),
             changed: Notify::new(),
             dial_now: Notify::new(),
         })
@@ -133,13 +137,7 @@ impl Mesh {
 
     /// Waits until it [is sure](Mesh::is_sure). Safe to cancel.
     pub async fn until_sure(&self, host: &dyn Host) {
-        loop {
-            let changed = self.changed.notified();
-            if self.is_sure(host.now()) {
-                return;
-            }
-            changed.await;
-        }
+        self.until(|| self.is_sure(host.now()).then_some(())).await
     }
 
     /// In a cluster a keyspace event is handed out only where its key is served, for clients subscribe on every node.
@@ -151,44 +149,31 @@ impl Mesh {
         self.state().own.clone()
     }
 
-    /// Comes after each beat of the roster, which has taken this `span`. See [`State::beat`] for the rest.
-    pub fn beat(&self, span: Range<Time>, peers: Option<Vec<Peer>>, stranger_traced_at: Time) {
-        let (mut state, is_shown) = (self.state(), peers.is_some());
+    /// Comes after each beat of the roster, which has taken this `span`, and has found these `peers`. The other two
+    /// arguments are the roster's.
+    pub fn beat(&self, span: Range<Time>, peers: Vec<Peer>, meets_all: bool, stranger_traced_at: Time) {
+        let mut state = self.state();
+        state.own.events = peers.iter().map(|peer| peer.contact.events).fold(state.own.events, Ord::max);
+        self.events.store(state.own.events.1.0, SeqCst);
         if !self.is_shown(span.end) {
             state.note_gap(*self.shown_at());
         }
-        state.beat(span.end, peers, stranger_traced_at);
-        if is_shown {
+        state.beat(span.end, meets_all.then_some(peers), stranger_traced_at);
+        if let Some(time) = state.review_events(&span, meets_all, stranger_traced_at) {
+            self.trust_events_until(time);
+        }
+        if meets_all {
             *self.shown_at() = span.end;
         }
         if !state.is_sure() {
             *self.sure_until() = Time::ZERO;
-        } else if is_shown {
+        } else if meets_all {
             *self.sure_until() = span.start + BEAT_GAP_MAX;
         }
-        self.events.store(state.own.events.1.0, SeqCst);
         self.changed.notify_waiters();
         if state.own.follows {
             self.dial_now.notify_one();
         }
-    }
-
-    #[inline]
-    pub fn events(&self) -> Events {
-        Events(self.events.load(SeqCst))
-    }
-
-    /// The others take it from this gateway's card. The time makes it beat a setting that this one has yet to see.
-    pub fn set_events(&self, events: Events, unix_ms: u64) {
-        let own = &mut self.state().own;
-        own.events = (unix_ms.max(own.events.0 + 1), events);
-        self.events.store(events.0, SeqCst);
-    }
-
-    /// Waits until all gateways have this one's setting. Returns whether that was in time.
-    pub async fn spread_events(&self, host: &(dyn Host + 'static)) -> bool {
-        let spread = self.once_shown(host, |state| state.have_all_own_events().then_some(()));
-        host.timeout(self.timeout, spread).await.is_some()
     }
 
     fn follow(&self, state: &mut State) {
@@ -197,17 +182,19 @@ impl Mesh {
         }
     }
 
-    /// Waits until the gateway shows its card, and `attempt` gives something.
-    async fn once_shown<T>(&self, host: &dyn Host, attempt: impl Fn(&mut State) -> Option<T>) -> T {
+    async fn until<T>(&self, attempt: impl Fn() -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();
-            if self.is_shown(host.now())
-                && let Some(output) = attempt(&mut self.state())
-            {
+            if let Some(output) = attempt() {
                 return output;
             }
             changed.await;
         }
+    }
+
+    /// Waits until the gateway shows its card, and `attempt` gives something.
+    async fn once_shown<T>(&self, host: &dyn Host, attempt: impl Fn(&mut State) -> Option<T>) -> T {
+        self.until(|| if self.is_shown(host.now()) { attempt(&mut self.state()) } else { None }).await
     }
 
     /// Asks the other gateways to tell of changes of `keys`, for some seconds.
@@ -244,12 +231,30 @@ impl Mesh {
         Ok(counts)
     }
 
-    /// A step that has messages may commit only while this holds.
-    pub fn may_publish(&self) -> bool {
-        self.state().may_publish()
+    /// A step that has `messages` may commit only while this holds. One that changes no key cannot stand without them.
+    pub fn may_commit(&self, messages: &[Message], changes_keys: bool) -> bool {
+        self.state().may_commit(if changes_keys { messages } else { &[] })
     }
 
-    pub async fn until_it_may_publish(&self, host: &dyn Host) {
+    /// Waits until a step that [could not commit](Mesh::may_commit) is worth another try.
+    pub async fn until_it_may_commit(&self, host: &dyn Host) {
+        let warnings = self.state().receipts_of_warnings();
+        are_acknowledged(warnings).await;
+        self.until_it_may_publish(host).await;
+    }
+
+    /// A write that has these `messages` has ended unknown, so those who want them are closed.
+    pub fn withhold(&self, messages: &[Message]) {
+        self.state().withhold(messages);
+    }
+
+    /// Comes after the last write of a gateway that stops. Then its end closes nobody.
+    pub async fn say_farewell(&self) {
+        let receipts = self.state().say_farewell();
+        are_acknowledged(receipts).await;
+    }
+
+    async fn until_it_may_publish(&self, host: &dyn Host) {
         self.once_shown(host, |state| state.may_publish().then_some(())).await;
     }
 
@@ -263,7 +268,7 @@ impl Mesh {
         let has_joined = host.timeout(self.timeout, self.until_it_may_publish(host)).await.is_some();
         let (_, receipts) = self.state().publish(messages);
         // By then a follower that does not hear this gateway is no longer sure.
-        let wait_max = self.timeout.max(self.patience * 3 / 2 + BEAT_GAP_MAX);
+        let wait_max = self.timeout.max(PATIENCE * 3 / 2 + BEAT_GAP_MAX);
         let is_acknowledged = host.timeout(wait_max, are_acknowledged(receipts)).await == Some(true);
         if has_joined && (is_acknowledged || self.is_shown(host.now())) { Ok(()) } else { Err(CUT_OFF) }
     }

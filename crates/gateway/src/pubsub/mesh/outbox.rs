@@ -27,15 +27,24 @@ pub enum Note {
     Published(u64),
     Message(Message),
     Changed(#[serde(with = "whole")] Bytes),
+    /// From a source: a write may stand without this message, or without any.
+    Loss(Option<Message>),
+    /// From a source: its end may leave a write without its messages for this topic.
+    Warning(Kind, #[serde(with = "whole")] Bytes),
+    /// From a source: it will not.
+    Farewell,
 }
 
 impl Note {
     fn bytes(&self) -> usize {
         size_of::<Note>()
             + match self {
-                Note::Listeners(_, name, _) | Note::Awaits(name, _) | Note::Changed(name) => name.len(),
-                Note::Message(message) => message.footprint_bytes(),
-                Note::Follows(_) | Note::Published(_) => 0,
+                Note::Listeners(_, name, _)
+                | Note::Awaits(name, _)
+                | Note::Changed(name)
+                | Note::Warning(_, name) => name.len(),
+                Note::Message(message) | Note::Loss(Some(message)) => message.footprint_bytes(),
+                Note::Follows(_) | Note::Published(_) | Note::Loss(None) | Note::Farewell => 0,
             }
     }
 }
@@ -62,6 +71,7 @@ pub struct Outbox {
 }
 
 /// Stands for the notes that an outbox had been given when it was made.
+#[derive(Clone)]
 pub struct Receipt(watch::Receiver<u64>, u64);
 
 impl Receipt {

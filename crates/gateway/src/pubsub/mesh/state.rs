@@ -1,5 +1,8 @@
 //! What a gateway knows of the others, and what it does about their notes, links and cards. There is no I/O here.
 
+mod losses;
+mod trust;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,11 +11,11 @@ use bytes::Bytes;
 use fabric::Time;
 use serde::{Deserialize, Serialize};
 
-use super::BEAT;
+use self::trust::{Edition, Trust};
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
-use crate::pubsub::events::Events;
+use super::{PATIENCE, PATIENCE_BEATS};
 use crate::pubsub::key_filter::KeyFilter;
 use crate::pubsub::message::{Kind, Message};
 
@@ -39,8 +42,8 @@ pub struct Contact {
     pub follows: bool,
     /// It has published, or is about to.
     pub has_published: bool,
-    /// The pool's setting, after its edition. Each gateway takes the highest that it sees.
-    pub events: (u64, Events),
+    /// See [`event_setting`](super::event_setting).
+    pub events: Edition,
 }
 
 /// A gateway that shows a card.
@@ -80,6 +83,8 @@ struct Source {
     /// It may have answered for messages that have not come. Only its answer to the `probe` can show that it has not.
     may_owe: bool,
     probe: Option<Receipt>,
+    /// By kind: the topics for which it may be between a write and its messages at any time. See [`losses`].
+    warned_of: [HashSet<Bytes>; 3],
 }
 
 /// Another gateway, as one that wants to hear from this one.
@@ -92,6 +97,9 @@ struct Follower {
     outbox: Outbox,
     /// Present once its link has broken.
     beats_lost: Option<u32>,
+    /// By kind and topic.
+    warnings: [HashMap<Bytes, Receipt>; 3],
+    last_warning: Option<Receipt>,
 }
 
 impl Follower {
@@ -108,10 +116,11 @@ impl Follower {
 pub struct State {
     pub own: Contact,
     pub subscribers: Subscribers,
+    trust: Trust,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
-    /// For how many beats a link may be missing. A dead gateway's card is gone sooner.
-    patience_beats: u32,
+    /// Its subscribers are closed once it has lacked the roster or a source for so many. No other gateway counts on that.
+    doubt_beats_max: u32,
     published: u64,
     /// Each with the beat at which somebody last waited for it.
     awaited: HashMap<Bytes, u64>,
@@ -132,9 +141,9 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(id: u64, memory_bytes: usize, patience_beats: u32) -> State {
+    pub fn new(id: u64, memory_bytes: usize, doubt_beats_max: u32) -> State {
         let own = Contact { id, ..Contact::default() };
-        State { own, subscribers: Subscribers::new(memory_bytes), patience_beats, ..State::default() }
+        State { own, subscribers: Subscribers::new(memory_bytes), doubt_beats_max, ..State::default() }
     }
 
     fn linked_followers(&self) -> impl Iterator<Item = &Follower> {
@@ -159,12 +168,14 @@ impl State {
 
     /// Whether, as of the last beat, no source can have answered for a message that the open subscribers lack.
     pub fn is_sure(&self) -> bool {
-        self.has_seen_all() && !self.sources.values().any(|source| source.has_published && source.may_owe)
+        self.has_seen_all()
+            && !self.lacks_a_writer()
+            && !self.sources.values().any(|source| source.has_published && source.may_owe)
     }
 
     /// Whether it has been without the roster for so long that nothing should wait for that.
     pub fn is_blind(&self) -> bool {
-        self.beats_blind >= self.patience_beats
+        self.beats_blind >= self.doubt_beats_max
     }
 
     /// Whether every gateway that has published sends to this one. That of a first message will soon say so.
@@ -177,13 +188,21 @@ impl State {
             })
     }
 
-    pub fn have_all_own_events(&self) -> bool {
-        let mut peers = self.sources.values().flat_map(|source| &source.peer);
-        self.has_seen_all() && peers.all(|peer| peer.contact.events == self.own.events)
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.sources.values().flat_map(|source| &source.peer)
+    }
+
+    /// How many have shown its card, and read the others.
+    pub fn beats(&self) -> u64 {
+        self.beats
+    }
+
+    pub fn has_seen_cards(&self) -> bool {
+        self.beats_seeing >= BEATS_TO_SEE
     }
 
     fn has_seen_all(&self) -> bool {
-        self.beats_seeing >= BEATS_TO_SEE && self.beats >= BEATS_TO_BE_SEEN.into()
+        self.has_seen_cards() && self.beats >= BEATS_TO_BE_SEEN.into()
     }
 
     /// Returns how many subscribers each message has, and what to wait for until all have it.
@@ -213,6 +232,9 @@ impl State {
     }
 
     pub fn tell_sources(&mut self, note: &Note) {
+        if let Note::Listeners(kind, name, 0) = note {
+            self.sources.values_mut().for_each(|source| _ = source.warned_of[*kind as usize].remove(name));
+        }
         self.sources.values_mut().flat_map(|it| &mut it.outbox).for_each(|outbox| outbox.post(note.clone()));
     }
 
@@ -247,7 +269,6 @@ impl State {
                 (self.beats + 1, self.beats_seeing.saturating_add(1), 0);
             self.sources.values_mut().for_each(|source| source.peer = None);
             for peer in peers {
-                self.own.events = self.own.events.max(peer.contact.events);
                 let may_owe = self.own.follows && self.gap_from.is_some();
                 let source =
                     self.sources.entry(peer.contact.id).or_insert(Source { may_owe, ..Source::default() });
@@ -265,25 +286,26 @@ impl State {
             }
         }
         self.review_sources(now);
+        self.review_warnings();
         self.beaten_at = now;
         self.sources.retain(|_, source| source.peer.is_some() || source.is_being_dialled);
         self.review_followers();
     }
 
     fn review_sources(&mut self, now: Time) {
-        let (mut may_miss, patience) = (self.is_blind(), BEAT * self.patience_beats);
+        let mut may_miss = self.is_blind();
         for source in self.sources.values_mut().filter(|_| self.own.follows) {
             source.beats_unheard = if source.is_heard { 0 } else { source.beats_unheard.saturating_add(1) };
-            may_miss |= source.has_published && source.beats_unheard >= self.patience_beats;
+            may_miss |= source.has_published && source.beats_unheard >= self.doubt_beats_max;
             // A source waits for twice the patience. The rest is for the time between beats.
             if std::mem::take(&mut source.has_spoken) {
-                source.waits_until = Some(self.beaten_at + patience * 3 / 2);
+                source.waits_until = Some(self.beaten_at + PATIENCE * 3 / 2);
             }
             // A source goes on without its follower only once their link has ended.
             if source.probe.take_if(|probe| probe.is_acknowledged()).is_some() && source.is_heard {
                 source.may_owe = false;
             }
-            source.may_owe |= source.has_published && now > *source.waits_until.get_or_insert(now + patience);
+            source.may_owe |= source.has_published && now > *source.waits_until.get_or_insert(now + PATIENCE);
             if source.may_owe
                 && source.probe.is_none()
                 && let Some(outbox) = &mut source.outbox
@@ -310,11 +332,10 @@ impl State {
             };
             *beats += 1;
             let is_dead = has_seen_all && self.sources.get(&id).is_none_or(|source| source.peer.is_none());
-            !is_dead && !back.contains(&id) && *beats <= 2 * self.patience_beats
+            !is_dead && !back.contains(&id) && *beats <= 2 * PATIENCE_BEATS
         });
-        let mut peers = self.sources.values().flat_map(|source| &source.peer);
-        let all_follow = peers.all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
-        let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * self.patience_beats;
+        let all_follow = self.peers().all(|peer| !peer.contact.follows || back.contains(&peer.contact.id));
+        let has_waited = self.beats_seeing.min(self.beats_announced) > 2 * PATIENCE_BEATS;
         self.has_joined = has_seen_all && (all_follow || has_waited);
     }
 
@@ -410,6 +431,16 @@ impl State {
                     source.accounted_for += 1;
                     self.subscribers.deliver(&message);
                 }
+                Note::Loss(lost) => {
+                    source.accounted_for += 1;
+                    self.subscribers.close_for(lost.as_ref());
+                }
+                Note::Warning(kind, name) => {
+                    if self.subscribers.topics.get(kind, &name).is_some() {
+                        source.warned_of[kind as usize].insert(name);
+                    }
+                }
+                Note::Farewell => source.warned_of = Default::default(),
                 Note::Changed(key) => changed.push(key),
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
@@ -422,7 +453,10 @@ impl State {
         let follower = self.followers.entry(number).or_default();
         for note in notes {
             match note {
-                Note::Listeners(kind, name, 0) => follower.topics.remove(kind, &name),
+                Note::Listeners(kind, name, 0) => {
+                    follower.topics.remove(kind, &name);
+                    follower.warnings[kind as usize].remove(&name);
+                }
                 Note::Listeners(kind, name, count) => *follower.topics.get_or_insert(kind, &name) = count,
                 Note::Awaits(key, false) => {
                     follower.keys.take(&key).iter().for_each(|key| self.awaited_elsewhere.remove(key))
@@ -439,6 +473,7 @@ impl State {
                     follower.outbox.post(Note::Published(self.published));
                 }
                 Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
+                Note::Loss(_) | Note::Warning(..) | Note::Farewell => {}
             }
         }
     }
