@@ -136,6 +136,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [What the audit may demand after damage](audit-of-damage.md)
 - [Excuses of the search, made as narrow as their causes](tighter-excuses.md)
 - [Tests, audits and promises that had given way](checks-that-gave-way.md)
+- [Checks that were put back](checks-put-back.md)
 - [Ceilings for the racing writes that still fail](ceilings-for-racing-writes.md)
 - [Planted bugs that were missed](planted-bugs-that-were-missed.md)
 - [Fault runs, and the cores that they need](fault-runs-and-cores.md)

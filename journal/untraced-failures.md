@@ -18,6 +18,4 @@ These failures have no such test, and none is known to be a wrong answer.
 Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `HDEL`.
 
 Other dice still trip some scripts.
-`a_write_whose_home_is_late…` passes with eight settings, but fails on 6 of its first 16 pools. In four a key is refused ten times in a row; in the one that was traced, the gateways' threads kept revoking each other's leases.
-In two, an `MSET` is told that its bucket has no room, after many transactions on its keys were cut short.
 In `an_overloaded_key_keeps_its_rate…`, 2 of 24 pools have a purchase that takes up to 790 ms for a limit of 700, and in one a purchase ends unknown.
