@@ -10,6 +10,10 @@ Each later command is judged at its turn, and refused until that has been set ag
 
 **A second bug on the way.** Such a connection was closed at its next lull, which may lie amid a pipeline that has written. It now [stays open](../when-loading-is-safe.md) in that case.
 
+**Two more, from an independent test of this fix.** [A pooled connection stayed refused for good](a-pooled-connection-stays-refused.md).
+And the write still landed in database 0 if the transaction had a command that Valkey has and the gateway lacks, such as `SWAPDB`, 3 of 3 times. Every unknown command was taken for one that Redis refuses too.
+The gateway now has a list of those of Valkey 9 and Redis 7, and counts a name with a dot as a module's. A command that only a later version has is still missed.
+
 **Cost.** A program that ignores such an error keeps getting `UNAVAILABLE` on that connection.
 
 **What is left.** `FUNCTION FLUSH` in a transaction is a write of its own after the commit, and its reply can be an error.

@@ -606,7 +606,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(words: Vec<Bytes>) -> Result<Request, Reply> {
-        let command = find(&words[0]).ok_or_else(|| unsupported::error(&words))?;
+        let command = find(&words[0]).ok_or_else(|| unsupported::refusal(&words))?;
         let count = words.len() as i64;
         if matches!(command.action, Action::Local(_) | Action::Scripts | Action::Functions)
             && words.len() > if command.name == "acl" { ACL_WORDS_MAX } else { LOCAL_WORDS_MAX }

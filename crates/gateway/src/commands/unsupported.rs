@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::resp::reply::{Reply, quoted};
-use crate::resp::words::{lowercase, up_to_zero};
+use crate::resp::reply::{Cause, Reply, quoted};
+use crate::resp::words::up_to_zero;
 
 /// Commands that one may try, and what to do instead.
 const ADVICE: [(&str, &str); 4] = [
@@ -19,12 +19,36 @@ const ADVICE: [(&str, &str); 4] = [
     ("shutdown", "stop a gateway with SIGTERM"),
 ];
 
+/// The other commands of Valkey 9 and Redis 7 that this gateway lacks.
+const WITHOUT_ADVICE: &str =
+    "clusterscan commandlog debug lolwut migrate module pfdebug pfselftest replconf restore-asking swapdb";
+
+/// For a client's own command. If Redis may have it, the refusal is the gateway's own. A module's commands have a dot.
+pub fn refusal(words: &[Bytes]) -> Reply {
+    let name = &words[0];
+    if advice_for(name).is_some() || is_among(name, WITHOUT_ADVICE) || name.contains(&b'.') {
+        Reply::Refused(Cause::Limit, text(words).replace(['\r', '\n'], " ").into())
+    } else {
+        error(words)
+    }
+}
+
 pub fn error(words: &[Bytes]) -> Reply {
+    Reply::error(format!("ERR {}", text(words)))
+}
+
+fn is_among(name: &[u8], names: &str) -> bool {
+    names.split(' ').any(|known| name.eq_ignore_ascii_case(known.as_bytes()))
+}
+
+fn advice_for(name: &[u8]) -> Option<&'static str> {
+    ADVICE.iter().find(|(names, _)| is_among(name, names)).map(|(_, advice)| *advice)
+}
+
+fn text(words: &[Bytes]) -> String {
     let name = quoted(up_to_zero(&words[0]));
-    let lowercase = lowercase(&words[0]);
-    let has_it = |names: &str| names.split(' ').any(|known| known.as_bytes() == &lowercase[..]);
-    if let Some((_, advice)) = ADVICE.iter().find(|(names, _)| has_it(names)) {
-        return Reply::error(format!("ERR unknown command '{name}': {advice}"));
+    if let Some(advice) = advice_for(&words[0]) {
+        return format!("unknown command '{name}': {advice}");
     }
     let mut arguments = String::new();
     for word in &words[1..] {
@@ -33,5 +57,5 @@ pub fn error(words: &[Bytes]) -> Reply {
         let word = up_to_zero(word);
         arguments += &format!("'{}' ", quoted(&word[..word.len().min(room)]));
     }
-    Reply::error(format!("ERR unknown command '{name}', with args beginning with: {arguments}"))
+    format!("unknown command '{name}', with args beginning with: {arguments}")
 }
