@@ -23,7 +23,8 @@ An earlier entry called the last option a guess. It is one, but its errors diffe
 **The same rule decides the other close that the gateway chooses:** that [behind a refused `SELECT`](bugs/a-refused-exec-leaves-the-old-database.md). A connection that has written stays open, and refuses.
 
 **What is left.** A stop must close every connection, also one whose next packet is late. It keeps the test of lulls, for a blocked client too: an error in place of the close would end a worker at each restart.
-By its source, redis-py's cluster client sends a whole pipeline again after one `CLUSTERDOWN`, from Valkey too. No connection can see what that has written through other gateways.
-`TRYAGAIN` is repeated command by command, but fetches no map, so the client would stay with a gateway that is cut off. The page for clients names that fault.
+
+**Two wrong guesses.** That redis-py's cluster client sends a whole pipeline again after one `CLUSTERDOWN`: it sends only the commands that have failed, and in an independent test 4 of 4 increments were applied once.
+And that Celery's transport is all of Celery: [its result backend needs the word too](bugs/celery-stores-a-finished-task-as-failed.md).
 
 **Cost.** Other programs that use redis-py get `UNAVAILABLE` in an outage once their connection has written, where redis-py used to try again by itself.

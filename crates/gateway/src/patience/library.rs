@@ -66,7 +66,7 @@ pub struct Habits {
     pub is_watching: bool,
     /// A CLIENT REPLY has come since every command was last answered.
     pub changes_replies: bool,
-    /// It has sent a command that only Celery's transport sends.
+    /// It has sent a command that only Celery's transport or its result backend sends.
     is_celery: bool,
     /// Its last command takes a cursor.
     is_scanning: bool,
@@ -99,7 +99,6 @@ impl Habits {
         self.is_watching =
             is(&words[0], "watch") || (self.is_watching && !is_any(&["exec", "discard", "unwatch", "reset"]));
         self.has_ended_pipe = self.library == Library::Unnamed && ends_pipe(words);
-        self.is_celery = self.is_celery || (self.library == Library::RedisPy && is_of_celery(words));
         match words {
             [client, setinfo, attribute, name]
                 if is(client, "client") && is(setinfo, "setinfo") && is(attribute, "lib-name") =>
@@ -113,6 +112,7 @@ impl Habits {
             [reset] if is(reset, "reset") => self.asks_for_patience = self.is_gateway_patient,
             _ => {}
         }
+        self.is_celery = self.is_celery || (self.library == Library::RedisPy && is_of_celery(words));
     }
 
     /// The same for a GET.
@@ -198,16 +198,26 @@ impl Habits {
 
 /// Celery's transport, kombu, names only redis-py, whose retries it leaves off. It is known by its keys: those of its bindings and
 /// of its unacknowledged tasks, and in a pop a queue that is followed by its numbered priorities.
+///
+/// Each pipeline of its result backend is one transaction. That announces each result on a channel, and in newer versions names Celery.
+/// A mere read of a result may be any program's.
 fn is_of_celery(words: &[Bytes]) -> bool {
     const BINDING: &[u8] = b"_kombu.binding.";
+    const RESULT: &[u8] = b"celery-task-meta-";
+    let has =
+        |key: &[u8], mark: &[u8]| key.windows(mark.len()).take(PREFIX_BYTES_MAX).any(|part| part == mark);
     match words {
+        [client, setinfo, _, name]
+            if client.eq_ignore_ascii_case(b"client") && setinfo.eq_ignore_ascii_case(b"setinfo") =>
+        {
+            name.starts_with(b"redis-py(celery_v")
+        }
+        [name, channel, _] if name.eq_ignore_ascii_case(b"publish") => has(channel, RESULT),
         [name, queues @ .., _, last, _] if name.eq_ignore_ascii_case(b"brpop") => {
             last.last().is_some_and(u8::is_ascii_digit) && queues.iter().any(|queue| last.starts_with(queue))
         }
         [_, key, ..] => {
-            key.ends_with(b"unacked_index")
-                || key.ends_with(b"unacked_mutex")
-                || key.windows(BINDING.len()).take(PREFIX_BYTES_MAX).any(|part| part == BINDING)
+            key.ends_with(b"unacked_index") || key.ends_with(b"unacked_mutex") || has(key, BINDING)
         }
         _ => false,
     }
