@@ -11,6 +11,7 @@
 **Fix.** The calls of such a pipeline end a quarter of the limit after it, counted from their command's arrival. The limit is the timeout, and also holds while a write waits. For Ruby's clients a call behind a write ends after 0.6 s.
 
 **Wrong guess.** That the calls could end at the limit itself. A write that began in its last millisecond would end unknown with no fault.
+A quarter more [was not enough either](a-write-that-is-cut-short-ends-unknown.md).
 
 **Cost.** A call late in a pipeline may have only half a second, so a shorter stall of the boxes fails it. A short timeout now cuts long pipelines sooner, unless they have patience.
 

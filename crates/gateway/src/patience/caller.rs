@@ -63,9 +63,13 @@ impl Lookout {
         Rc::new(Lookout { host, asked_for: RefCell::default() })
     }
 
-    /// What a write of `caller` asks before it leaves this thread.
-    pub fn watch(self: &Rc<Lookout>, caller: Weak<Caller>) -> Rc<dyn client::internal::Caller> {
-        Rc::new(Watch { lookout: self.clone(), caller })
+    /// What a write of `caller` asks before it leaves this thread. After `leaves_by` it may not, whatever the caller does.
+    pub fn watch(
+        self: &Rc<Lookout>,
+        caller: Weak<Caller>,
+        leaves_by: Option<Time>,
+    ) -> Rc<dyn client::internal::Caller> {
+        Rc::new(Watch { lookout: self.clone(), caller, leaves_by })
     }
 
     fn look(&self) {
@@ -97,6 +101,7 @@ impl Lookout {
 struct Watch {
     lookout: Rc<Lookout>,
     caller: Weak<Caller>,
+    leaves_by: Option<Time>,
 }
 
 impl client::internal::Caller for Watch {
@@ -109,6 +114,7 @@ impl client::internal::Caller for Watch {
     }
 
     fn has_given_up(&self) -> bool {
-        self.caller.upgrade().is_none_or(|caller| caller.wait().forbids_writes())
+        self.leaves_by.is_some_and(|at| self.lookout.host.now() >= at)
+            || self.caller.upgrade().is_none_or(|caller| caller.wait().forbids_writes())
     }
 }

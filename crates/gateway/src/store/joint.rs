@@ -68,7 +68,7 @@ impl Store {
             let bytes = done.iter().map(Footprint::footprint_bytes).sum();
             bytes <= output_bytes_max && promise.covers(bytes) && !self.account.is_evicted()
         };
-        let server = self.for_caller(Access::Write, call.server);
+        let server = self.for_caller(Access::Write, call);
         let (done, are_applied) = server.update_jointly(legs.collect(), closes, has_room).await?;
         // The first leg is applied by the commit. If that is in doubt all may be dropped, and a later write would leave a hole.
         if !are_applied[0] {

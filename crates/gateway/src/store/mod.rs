@@ -63,6 +63,10 @@ const TURN_TIME_MAX: Duration = Duration::from_millis(500);
 const OVERDUE_READ_DIVISOR: u32 = 20;
 /// A write waits for the setting of events for at most its time divided by this.
 const EVENTS_WAIT_DIVISOR: u32 = 4;
+/// A write that has left by [`Store::calls_until`] is followed up for the timeout divided by this. A client that sends its pipeline
+/// again must have the reply by then, also if a box fails. Ruby's waits for 400 ms more, and go-redis for 500.
+const FOLLOW_UP_DIVISOR: u32 = 8;
+const FOLLOW_UP_MAX: Duration = Duration::from_millis(250);
 /// A read waits for blocked clients for at most the timeout divided by this.
 const YIELD_DIVISOR: u32 = 20;
 
@@ -153,6 +157,8 @@ impl<T: Footprint> Footprint for (T, News) {
 struct Call {
     server: Server,
     time_left: Duration,
+    /// For a write that may be [cut short](Store::calls_until).
+    leaves_by: Option<Time>,
 }
 
 pub struct Store {
@@ -168,7 +174,7 @@ pub struct Store {
     /// A walk of the index makes many calls in one turn. If it went on after this, its client would send a pipeline
     /// again of which some has been applied.
     pub walk_until: Cell<Option<Time>>,
-    /// For the same reason, no call of this turn lasts beyond this.
+    /// For the same reason, no read of this turn lasts beyond this, and no write leaves after it.
     pub calls_until: Cell<Option<Time>>,
     /// How long earlier turns that failed have held up the commands that are waiting.
     lost_time: Cell<Duration>,
@@ -368,7 +374,7 @@ impl Store {
     ) -> Result<T, Reply> {
         let call = self.begin_call(access, waited_since).await?;
         let Some(home) = self.worker.other_home_of(key, access == Access::Write) else {
-            return work(&self.for_caller(access, call.server), &self.worker)
+            return work(&self.for_caller(access, call), &self.worker)
                 .await
                 .map_err(|error| self.fail(error));
         };
@@ -377,11 +383,12 @@ impl Store {
         let home_deadline = deadline - call.time_left / 20;
         let recall = (access == Access::Write).then(Sendings::default);
         let for_home = recall.clone().map(|sendings| (Arc::downgrade(&self.caller), sendings));
+        let leaves_by = call.leaves_by;
         let errand = async move |home: Rc<Worker>| {
             let time_left = home_deadline.checked_sub(home.host.now()).ok_or(Error::Unavailable)?;
             let server = home.server().expect("a thread takes errands once it has connected");
             let recall = for_home.map(|(caller, sendings)| Recall {
-                caller: home.lookout.watch(caller),
+                caller: home.lookout.watch(caller, leaves_by),
                 sendings: Some(sendings),
             });
             work(&server.with_timeout(time_left).with_recall(recall), &home).await
@@ -398,8 +405,8 @@ impl Store {
     }
 
     /// For a call that this thread makes.
-    fn for_caller(&self, access: Access, server: Server) -> Server {
-        let watch = || self.worker.lookout.watch(Arc::downgrade(&self.caller));
+    fn for_caller(&self, access: Access, Call { server, leaves_by, .. }: Call) -> Server {
+        let watch = || self.worker.lookout.watch(Arc::downgrade(&self.caller), leaves_by);
         server.with_recall((access == Access::Write).then(|| Recall { caller: watch(), sendings: None }))
     }
 
@@ -591,7 +598,7 @@ impl Store {
         let grant = Rc::new(Grant::new(&self.worker, Some(self.account.clone())));
         loop {
             let call = self.begin_call(access, Some(began_at)).await?;
-            let outcome = attempt(&self.for_caller(access, call.server), grant.clone()).await;
+            let outcome = attempt(&self.for_caller(access, call), grant.clone()).await;
             let outcome = outcome.map_err(|error| self.fail(error));
             grant.release();
             let needed_bytes = match outcome? {
@@ -661,13 +668,17 @@ impl Store {
             let now = self.worker.now();
             self.caller.wait().note_advance(now);
         }
-        let (server, time_left) = match self.worker.server() {
+        let (server, time_left, leaves_by) = match self.worker.server() {
             Some(server) if waited_since.is_none() && self.has_whole_timeout() => {
-                (server, self.worker.timeout)
+                (server, self.worker.timeout, None)
             }
             _ => {
                 let time_left = Box::pin(self.time_left_once_connected(access, waited_since)).await?;
-                (self.worker.server().expect("it has connected").with_timeout(time_left), time_left)
+                (
+                    self.worker.server().expect("it has connected").with_timeout(time_left),
+                    time_left,
+                    self.calls_until.get().filter(|_| access == Access::Write),
+                )
             }
         };
         if self.account.is_evicted() {
@@ -678,7 +689,7 @@ impl Store {
             return Err(GIVEN_UP);
         }
         self.turn_wrote.update(|wrote| wrote || access == Access::Write);
-        Ok(Call { server, time_left })
+        Ok(Call { server, time_left, leaves_by })
     }
 
     async fn time_left_once_connected(
@@ -694,7 +705,8 @@ impl Store {
         if time_left.is_zero() || (access == Access::Write && self.is_overdue()) {
             return Err(self.fail(OVERDUE));
         }
-        Ok(time_left)
+        let follow_up = (self.worker.timeout / FOLLOW_UP_DIVISOR).min(FOLLOW_UP_MAX);
+        Ok(if access == Access::Write { self.time_left_with(began_at, follow_up) } else { time_left })
     }
 
     fn has_whole_timeout(&self) -> bool {
@@ -712,13 +724,19 @@ impl Store {
     }
 
     fn time_left(&self, began_at: Time) -> Duration {
+        self.time_left_with(began_at, Duration::ZERO)
+    }
+
+    /// The same for a call that may go on for `follow_up` beyond [`Store::calls_until`].
+    fn time_left_with(&self, began_at: Time, follow_up: Duration) -> Duration {
         let timeout = self.worker.timeout;
         let deadline = match self.overdue_since.get() {
             None => (began_at + timeout).saturating_sub(self.time_spent()),
             // However many are overdue, all have their answer within one more timeout.
             Some(since) => (began_at + timeout / OVERDUE_READ_DIVISOR).min(since + timeout),
         };
-        deadline.min(self.calls_until.get().unwrap_or(Time::MAX)).saturating_sub(self.worker.now())
+        let cut_at = self.calls_until.get().map_or(Time::MAX, |until| until + follow_up);
+        deadline.min(cut_at).saturating_sub(self.worker.now())
     }
 
     /// Waits for `event` as part of a call that began at `began_at`.

@@ -64,6 +64,66 @@ fn celery_is_told_loading_though_its_connection_has_written() {
     }
 }
 
+/// It tries again only after the error of a lost connection. A program that merely reads its results is not taken for it.
+#[test]
+fn celerys_result_backend_is_told_loading_though_its_connection_has_written() {
+    for (name, earlier, expected) in [
+        ("redis-py(celery_v5.7.0)", "PING", "-LOADING"),
+        ("redis-py", "PUBLISH celery-task-meta-1 done", "-LOADING"),
+        ("redis-py", "GET {near}celery-task-meta-1", "-UNAVAILABLE"),
+    ] {
+        play(async move |scene, mut client| {
+            client.first_words(&format!("CLIENT SETINFO LIB-NAME {name}, INCR near, {earlier}")).await;
+            begin_outage(&scene).await;
+            let command = format!("GET {{{}}}celery-task-meta-2", scene.far_key());
+            assert_eq!(client.first_words(&command).await, expected, "{name}, {earlier}");
+            Ok(())
+        });
+    }
+}
+
+/// Sends two writes as redis-rb, and returns the reply to the second. Some `steps` into that, the boxes stand still for `stall_ms`.
+async fn write_through_stall(
+    scene: &Scene,
+    client: &mut Client,
+    steps: usize,
+    stall_ms: usize,
+) -> Result<String, String> {
+    let (world, boxes) = (&scene.pool.world, &scene.pool.network.boxes);
+    client.first_words("CLIENT SETINFO LIB-NAME redis-rb, INCR a, INCR b").await;
+    scene.delay_frames(ms(8));
+    // The first write takes long enough for its reply to leave at once.
+    world.sleep(ms(100)).await;
+    client.send("INCR a\r\nPING\r\nINCR b\r\n").await?;
+    assert_eq!(client.reply().await.unwrap(), ":2");
+    world.sleep(ms(5 * steps)).await;
+    boxes.iter().for_each(|it| it.process().pause_until(world.now() + ms(stall_ms)));
+    let replies = scene.pool.operator().timeout(ms(900), scene.replies(client, 2)).await;
+    Ok(replies.ok_or("it would have sent all again")??.remove(1))
+}
+
+/// The stall outlasts the time that the write has for its pipeline's sake.
+#[test]
+fn a_write_that_is_cut_short_is_done_if_it_has_left_and_refused_if_not() {
+    for steps in 0..8 {
+        backlogs::play(async move |scene, mut client| {
+            let reply = write_through_stall(&scene, &mut client, steps, 650).await?;
+            assert!(reply == ":2" || reply.starts_with("-UNAVAILABLE"), "after {steps} steps: {reply}");
+            assert_eq!(client.first_words("GET b").await, if reply == ":2" { "2" } else { "1" });
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_write_that_is_followed_up_ends_before_a_client_that_times_each_read_gives_up() {
+    for steps in 0..8 {
+        backlogs::play(async move |scene, mut client| {
+            write_through_stall(&scene, &mut client, steps, 3000).await.map(drop)
+        });
+    }
+}
+
 /// redis-rb waits a second for each read.
 #[test]
 fn a_call_behind_a_write_ends_before_a_client_that_times_each_read_gives_up() {
@@ -80,7 +140,7 @@ fn a_call_behind_a_write_ends_before_a_client_that_times_each_read_gives_up() {
 }
 
 /// Its commands run one by one, each in several milliseconds.
-async fn dial_slow_gateway(scene: &Scene, greeting: &str) -> Client {
+pub(super) async fn dial_slow_gateway(scene: &Scene, greeting: &str) -> Client {
     scene.restart_gateway_with(Order::Serial, 0);
     let mut client = scene.connect_with(0, SOCKET_BYTES);
     assert_eq!(client.pipeline(&[greeting.into(), "SET k 0".into()]).await[1], "+OK");
