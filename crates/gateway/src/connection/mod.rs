@@ -248,8 +248,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 }
                 None => &TOO_FAR_AHEAD,
             };
-            let switches =
-                self.pipeline.push_refused(refused, error, self.session.tracking.as_deref(), self.now);
+            let switches = self.pipeline.push_refused(refused, error, &self.session, self.now);
             self.session.note_refused(switches);
             if !self.intake.backlog.is_refusing() {
                 self.refusal = None;

@@ -330,15 +330,15 @@ impl Pipeline {
         &mut self,
         refused: Refused,
         error: &Reply,
-        tracking: Option<&Tracking>,
+        session: &Session,
         now: Time,
     ) -> Switches {
-        let switches = self.transaction.pass_over(&refused);
+        let switches = self.transaction.pass_over(&refused, session.refused_switches);
         for place in 0..refused.count {
             let is_multi = refused.multi_at == Some(place);
             self.push(
                 if is_multi { Request::new(vec!["MULTI".into()]) } else { Err(error.clone()) },
-                tracking,
+                session.tracking.as_deref(),
                 now,
                 now,
                 false,

@@ -75,7 +75,7 @@ struct Queue {
     spoiled: bool,
     /// Redis would have refused one of its commands too.
     is_faulty: bool,
-    /// So it would, as far as can be told: that may also be a command which the gateway does not know.
+    /// So it would, be it for a command that neither knows, or for the rights of its user.
     fails_in_redis: bool,
     /// Those of all its commands, even if it has dropped them.
     switches: Switches,
@@ -156,13 +156,25 @@ impl Transaction {
     }
 
     /// Does to the transaction what `refused` commands would have done, except to let it succeed. Returns what they
-    /// would have switched.
-    pub fn pass_over(&mut self, refused: &Refused) -> Switches {
-        let mut switches = refused.switches;
+    /// would have switched, behind the `earlier` refusals.
+    pub fn pass_over(&mut self, refused: &Refused, earlier: Switches) -> Switches {
+        let (mut queued, mut may_be_void) =
+            (Switches::default(), refused.may_discard || refused.multi_at.is_some());
         if refused.ends_transaction {
-            switches.add(self.switches());
-            *self = Transaction::default();
+            if let Some(queue) = std::mem::take(self).queue {
+                queued = queue.switches;
+                may_be_void |= queue.fails_in_redis;
+            }
+        } else if let Some(queue) = &mut self.queue {
+            queue.switches = queue.switches.then(refused.net_switches);
+            may_be_void = true;
         }
+        // A SELECT in a transaction that Redis would drop, or yet might, undoes no other.
+        let switches = if may_be_void {
+            earlier.or(queued).or(refused.switches)
+        } else {
+            earlier.then(queued).then(refused.net_switches)
+        };
         if refused.watches {
             self.watches.verdict = Some(Reply::NilArray);
         }
@@ -429,4 +441,16 @@ async fn update(
         if untouched { Ok(()) } else { Err(Reply::NilArray) }
     };
     slow_lane::run(store, requests, &keys, needs, waited_since, is_untouched).await
+}
+
+/// Its EXEC will report that database, and so undo the refusal of any other.
+#[test]
+fn a_select_that_is_refused_in_an_open_transaction_takes_the_place_of_a_queued_one() {
+    let [first, second] = ["0", "1"].map(|number| ["SELECT".into(), Bytes::from(number)]);
+    let queue = Queue { switches: Switches::of(&first), ..Queue::default() };
+    let mut transaction = Transaction { queue: Some(queue), ..Transaction::default() };
+    let mut refused = Refused::default();
+    refused.add(Ok(&second));
+    assert_eq!(transaction.pass_over(&refused, Switches::default()), Switches::of(&second));
+    assert_eq!(transaction.switches(), Switches::of(&second));
 }

@@ -51,7 +51,12 @@ pub struct Refused {
     pub watches: bool,
     /// The place of a MULTI that none of them ends. It alone is run, or the commands after it would run outside it.
     pub multi_at: Option<u64>,
+    /// Those of any of them.
     pub switches: Switches,
+    /// What those come to, if each takes effect in its turn.
+    pub net_switches: Switches,
+    /// One of them is a DISCARD, or a MULTI that is still to be [popped](Backlog::pop_refused).
+    pub may_discard: bool,
 }
 
 impl Refused {
@@ -59,7 +64,10 @@ impl Refused {
     pub fn add(&mut self, sent: Result<&[Bytes], &Reply>) {
         if let Ok(words) = sent {
             keep_source(words);
-            self.switches.add(Switches::of(words));
+            let switches = Switches::of(words);
+            self.switches = self.switches.or(switches);
+            self.net_switches = self.net_switches.then(switches);
+            self.may_discard |= words[0].eq_ignore_ascii_case(b"discard");
         }
         match sent.map(|words| lowercase(&words[0])).as_deref() {
             Ok(b"exec" | b"discard") => self.end_transaction(),
@@ -80,7 +88,9 @@ impl Refused {
         if later.ends_transaction {
             self.end_transaction();
         }
-        self.switches.add(later.switches);
+        self.switches = self.switches.or(later.switches);
+        self.net_switches = self.net_switches.then(later.net_switches);
+        self.may_discard |= later.may_discard;
         self.watches |= later.watches;
         self.multi_at = self.multi_at.or(later.multi_at.map(|place| self.count + place));
         self.count += later.count;
@@ -227,7 +237,8 @@ impl Backlog {
         let count = all.count.min(count_max);
         self.refused.count = all.count - count;
         self.refused.multi_at = all.multi_at.and_then(|place| place.checked_sub(count));
-        Some(Refused { count, multi_at: all.multi_at.filter(|&place| place < count), ..all })
+        let may_discard = all.may_discard || self.refused.multi_at.is_some();
+        Some(Refused { count, multi_at: all.multi_at.filter(|&place| place < count), may_discard, ..all })
     }
 
     pub fn mark_overdue(&mut self) {
@@ -328,7 +339,7 @@ mod tests {
             full.push(Ok(vec![name.into()]), false);
         }
         assert_eq!(full.pop(), None);
-        let first = Refused { count: 4, ends_transaction: true, ..Refused::default() };
+        let first = Refused { count: 4, ends_transaction: true, may_discard: true, ..Refused::default() };
         assert_eq!(full.pop_refused(4), Some(first));
         assert_eq!(full.pop_refused(4), Some(Refused { count: 3, multi_at: Some(1), ..Refused::default() }));
         assert!(full.is_empty());

@@ -47,7 +47,8 @@ impl Switches {
             words.get(place).is_some_and(|it| it.eq_ignore_ascii_case(name.as_bytes()))
         };
         if is(0, "select") {
-            let database = words.get(1).and_then(|word| Database::new(parse_integer(word)?));
+            let number = words.get(1).filter(|_| words.len() == 2);
+            let database = number.and_then(|word| Database::new(parse_integer(word)?));
             return Switches { databases: database.map_or(0, |it| 1 << it.number()), others: 0 };
         }
         let others = match () {
@@ -78,9 +79,9 @@ impl Switches {
         self == Switches::default()
     }
 
-    pub fn add(&mut self, more: Switches) {
-        self.databases |= more.databases;
-        self.others |= more.others;
+    /// What these and `more` may come to, whichever take effect.
+    pub fn or(self, more: Switches) -> Switches {
+        Switches { databases: self.databases | more.databases, others: self.others | more.others }
     }
 
     /// What these come to, if the `later` ones are sure to follow.

@@ -128,9 +128,9 @@ impl Session {
         self.client().database.store(database.number(), Relaxed);
     }
 
-    /// The gateway has refused commands that Redis would have carried out.
+    /// The gateway has refused commands that Redis would have carried out. A SELECT among them takes the place of any earlier one.
     pub fn note_refused(&mut self, switches: Switches) {
-        self.refused_switches.add(switches.leaving(self.database, self.protocol));
+        self.refused_switches = self.refused_switches.then(switches).leaving(self.database, self.protocol);
     }
 
     /// Comes after any command that may have switched something.

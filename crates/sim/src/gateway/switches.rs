@@ -4,6 +4,8 @@ use gateway::Order;
 
 use super::backlogs::{self, SOCKET_BYTES};
 use super::outage::play;
+use super::repeats::dial_slow_gateway;
+use super::{Client, Scene};
 use crate::recipe::ms;
 
 const UNKNOWN_SCRIPT: &str = "EVALSHA 0123456789012345678901234567890123456789 0";
@@ -14,6 +16,9 @@ fn a_write_behind_a_refused_transaction_stays_out_of_the_database_that_it_would_
         ("SET $ 1", "+QUEUED -UNAVAILABLE"),
         (UNKNOWN_SCRIPT, "+QUEUED -NOSCRIPT"),
         ("KEYS *", "-ERR -EXECABORT"),
+        ("SWAPDB 2 3", "-ERR -EXECABORT"),
+        ("bgsave", "-ERR -EXECABORT"),
+        ("JSON.GET doc", "-ERR -EXECABORT"),
     ] {
         play(async move |scene, mut client| {
             assert_eq!(client.first_words("SET near first").await, "+OK");
@@ -39,6 +44,7 @@ fn a_transaction_that_would_have_changed_nothing_about_its_connection_holds_up_n
     for (commands, verdict) in [
         (&*format!("MULTI, SELECT 1, {UNKNOWN_SCRIPT}, SELECT 0, EXEC").leak(), "-NOSCRIPT"),
         ("MULTI, SELECT 1, GET, EXEC", "-EXECABORT"),
+        ("MULTI, SELECT 1, NOSUCH, EXEC", "-EXECABORT"),
         ("MULTI, SELECT 1, DISCARD", "+OK"),
         ("WATCH k, INCR k, MULTI, SELECT 1, EXEC", "*-1"),
     ] {
@@ -93,4 +99,46 @@ fn what_is_refused_at_the_end_of_a_slow_pipeline_must_be_sent_again_before_other
             Ok(())
         });
     }
+}
+
+/// A client's pool hands the connection on to other code, which expects the first database.
+#[test]
+fn the_last_refused_select_that_redis_would_have_carried_out_decides() {
+    for (refused, expected) in [
+        ("SELECT 1, GET k, SELECT 0", ":1"),
+        ("MULTI, SELECT 1, GET k, SELECT 0, EXEC", ":1"),
+        ("SELECT 0, GET k, SELECT 1", "-UNAVAILABLE"),
+        ("SELECT 1, SELECT 0 0", "-UNAVAILABLE"),
+        ("SELECT 1, MULTI, SELECT 0, DISCARD", "-UNAVAILABLE"),
+    ] {
+        backlogs::play(async move |scene, _| {
+            let mut client = refuse_behind_slow_writes(&scene, refused).await?;
+            assert_eq!(client.first_words("INCR n").await, expected, "behind {refused}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_refused_select_in_a_transaction_undoes_an_earlier_one_only_if_an_exec_follows() {
+    for (refused, rest, expected) in [
+        ("SELECT 1, MULTI, SELECT 0", "DISCARD", "+OK -UNAVAILABLE"),
+        ("MULTI, SELECT 1", "SELECT 0, EXEC", "+QUEUED -EXECABORT :1"),
+    ] {
+        backlogs::play(async move |scene, _| {
+            let mut client = refuse_behind_slow_writes(&scene, refused).await?;
+            assert_eq!(client.first_words(&format!("{rest}, INCR n")).await, expected, "behind {refused}");
+            Ok(())
+        });
+    }
+}
+
+/// Returns a new connection, on which some `commands` have been refused. They are separated by commas.
+async fn refuse_behind_slow_writes(scene: &Scene, commands: &str) -> Result<Client, String> {
+    let mut client = dial_slow_gateway(scene, "PING").await;
+    let pipeline = "INCR a\r\nINCR b\r\n".repeat(600) + &commands.replace(", ", "\r\n") + "\r\n";
+    client.send(&pipeline).await?;
+    let replies = scene.replies(&mut client, pipeline.lines().count()).await?;
+    assert!(replies.last().unwrap().starts_with("-UNAVAILABLE"), "{commands}: {:?}", replies.last());
+    Ok(client)
 }
