@@ -11,3 +11,5 @@
 **What it costs.** One read of the pool for each expiry, during the stop only. A client's delete within a second of the deadline still passes for expiry, as Redis 6 tells deadlines no more exactly.
 
 **Tests.** `a_client_that_deletes_keys_long_before_their_deadline_holds_a_stop_up`, `a_client_that_deletes_fields_holds_a_stop_up_and_fields_that_expire_do_not` and `the_comparison_does_not_take_a_deleted_key_for_one_that_has_expired`.
+
+**A regression.** An independent test of this fix found that `follow` aborted at its stop when a field left a hash outside database 0. The question for the field's deadline was made from the stored key, which a new request takes for a name in database 0. It is now made from the name, and placed in the key's database. `the_fields_of_another_database_are_judged_at_a_stop_too` shows it.

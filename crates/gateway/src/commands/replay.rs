@@ -173,8 +173,10 @@ impl Replay<'_, '_> {
         } else if fields.is_empty() {
             return false;
         }
-        let start = ["HPEXPIRETIME".into(), key.clone(), "FIELDS".into(), fields.len().to_string().into()];
-        let question = Request::new([&start, &fields[..]].concat()).expect("it is well formed");
+        let (name, count) = (databases::name_of(key), fields.len().to_string().into());
+        let start = ["HPEXPIRETIME".into(), name, "FIELDS".into(), count];
+        let mut question = Request::new([&start, &fields[..]].concat()).expect("it is well formed");
+        databases::place(&mut question, Database::of(key).unwrap_or_default().0);
         let is_due =
             |time: &Reply| matches!(*time, Reply::Integer(ms) if ms != NO_DEADLINE && ms <= by_ms as i64);
         matches!(question.apply(self.0), Reply::Array(times) if times.iter().all(is_due))

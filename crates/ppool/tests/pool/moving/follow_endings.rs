@@ -91,6 +91,26 @@ fn a_client_that_deletes_fields_holds_a_stop_up_and_fields_that_expire_do_not() 
 }
 
 #[test]
+fn the_fields_of_another_database_are_judged_at_a_stop_too() {
+    let Some(pair) = any_pair() else { return };
+    let (mut theirs, mut numbers) = (in_database(&pair.address, "3"), 0..);
+    if theirs.call(&["HPERSIST", "absent", "FIELDS", "1", "a"]).is_error("ERR unknown") {
+        return;
+    }
+    theirs.pipeline((0..10_000).map(|at| words(&format!("HSET vouchers f{at} 1"))));
+    theirs.pipeline([words("HEXPIRE vouchers 86400 FIELDS 1 f9999")]);
+    pair.follow(&[]).fails_to_stop_beside(|| {
+        let field = format!("f{}", numbers.next().unwrap());
+        assert_eq!(theirs.call(&["HDEL", "vouchers", &field]), Reply::Integer(1));
+    });
+    for at in 1..600 {
+        let expire = format!("HPEXPIRE user{at} {} FIELDS 1 token", at * 100);
+        theirs.pipeline([words(&format!("HSET user{at} name ann token 1")), words(&expire)]);
+    }
+    pair.follow(&["--replace"]).stop();
+}
+
+#[test]
 fn after_a_move_it_takes_no_snapshot_and_empties_no_pool() {
     let Some(mut pair) = any_pair() else { return };
     pair.tell("SET stock 100, RPUSH queue a, EXPIRE queue 9000");
