@@ -2,7 +2,7 @@
 //!
 //! It goes from one point to the next by their changes alone, and counts for each node how many links from a root lead to it.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -169,23 +169,30 @@ impl Inventory {
 
     /// The collections that lack a node, but for those that had expired at the point's `moment`.
     pub fn damaged(&self, moment: Moment) -> BTreeSet<Bytes> {
+        self.damaged_trees(moment).into_keys().collect()
+    }
+
+    /// The same, each with the nodes that its root leads to, present or not. Those stay when it is renamed.
+    pub fn damaged_trees(&self, moment: Moment) -> BTreeMap<Bytes, HashSet<NodeId>> {
         if self.missing == 0 {
-            return BTreeSet::new();
+            return BTreeMap::new();
         }
         let roots = self.buckets.values().flat_map(HashMap::values).flatten().filter_map(|part| match part {
             Part::Root(root) if root.expires_at_ms.is_none_or(|ms| ms > moment.0) => Some(root),
             _ => None,
         });
-        roots.filter(|root| !self.is_whole(root.top)).map(|root| root.key.clone()).collect()
+        roots.filter_map(|root| self.tree_if_damaged(root.top).map(|tree| (root.key.clone(), tree))).collect()
     }
 
-    fn is_whole(&self, top: NodeId) -> bool {
-        let (mut wanted, mut seen) = (vec![top], HashSet::new());
+    fn tree_if_damaged(&self, top: NodeId) -> Option<HashSet<NodeId>> {
+        let (mut wanted, mut seen, mut is_damaged) = (vec![top], HashSet::from([top]), false);
         while let Some(id) = wanted.pop() {
-            let Some(known) = self.nodes.get(&id).filter(|it| it.copies > 0) else { return false };
-            wanted.extend(known.links.iter().filter(|&&link| seen.insert(link)));
+            match self.nodes.get(&id).filter(|it| it.copies > 0) {
+                Some(known) => wanted.extend(known.links.iter().filter(|&&link| seen.insert(link))),
+                None => is_damaged = true,
+            }
         }
-        true
+        is_damaged.then_some(seen)
     }
 }
 

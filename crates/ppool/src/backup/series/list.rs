@@ -1,12 +1,13 @@
 //! `backups`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::HumanBytes;
+use tree::NodeId;
 
 use super::directory::{Directory, Point};
 use super::inventory::{Changes, Inventory};
@@ -35,7 +36,7 @@ pub fn list(ListArgs { directory, verify }: ListArgs) -> Result<ExitCode> {
         let flaw = match survey.check(point) {
             Ok(damaged) if damaged.is_empty() => String::new(),
             Ok(damaged) => {
-                format!("  LOST: parts of {}", Vec::from_iter(damaged.iter().map(|it| quoted(it))).join(", "))
+                format!("  LOST: parts of {}", Vec::from_iter(damaged.keys().map(|it| quoted(it))).join(", "))
             }
             Err(error) => format!("  LOST: {error:#}"),
         };
@@ -65,8 +66,8 @@ impl<'a> Survey<'a> {
         Survey { directory, reads_all, last: None, inventory: Inventory::default() }
     }
 
-    /// Returns the collections that a restore would leave out. It fails if that would get no key.
-    pub(super) fn check(&mut self, point: Point) -> Result<BTreeSet<Bytes>> {
+    /// Returns the collections that a restore would leave out, with their nodes. It fails if that would get no key.
+    pub(super) fn check(&mut self, point: Point) -> Result<BTreeMap<Bytes, HashSet<NodeId>>> {
         let last = self.last.take();
         let (mut reader, mut changes) = (self.directory.open(point)?, Changes::default());
         let mut read = || {
@@ -86,6 +87,6 @@ impl<'a> Survey<'a> {
             self.inventory = Inventory::of(changes);
         }
         self.last = Some((point.number, reader.footer.id));
-        Ok(self.inventory.damaged(point.moment))
+        Ok(self.inventory.damaged_trees(point.moment))
     }
 }

@@ -1,8 +1,9 @@
 //! `prune`. It needs no pool. It deletes no file before it has read all of the point that stays, and that is full and synced. So
 //! wherever it stops, every point from there on can be restored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
+use std::mem::take;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -57,16 +58,26 @@ pub(super) fn give_up_before(directory: &Directory, moment: Moment) -> Result<St
 }
 
 /// For each collection that the latest restorable point lacks parts of, the last point from before that loss, if there is one.
+///
+/// A loss goes on in any damaged collection that has the name, or a node, of one that was damaged in the point before.
 fn last_whole(directory: &Directory, points: &Points) -> BTreeMap<Bytes, Point> {
     let (mut survey, mut last) = (Survey::of(directory, true), None);
-    let mut found = BTreeMap::new();
+    let earlier = |one: Option<Point>, other| one.into_iter().chain(other).min();
+    let (mut by_name, mut by_node) = (BTreeMap::new(), HashMap::new());
     for point in points.each() {
         let Ok(damaged) = survey.check(point) else { continue };
-        found =
-            damaged.into_iter().map(|key| (key.clone(), found.get(&key).copied().unwrap_or(last))).collect();
+        let (names_before, nodes_before) = (take(&mut by_name), take(&mut by_node));
+        for (key, nodes) in damaged {
+            let inherited = nodes.iter().filter_map(|id| nodes_before.get(id)).chain(names_before.get(&key));
+            let whole = inherited.copied().reduce(earlier).unwrap_or(last);
+            for id in nodes {
+                by_node.entry(id).and_modify(|it| *it = earlier(*it, whole)).or_insert(whole);
+            }
+            by_name.insert(key, whole);
+        }
         last = Some(point);
     }
-    found.into_iter().filter_map(|(key, point)| Some((key, point?))).collect()
+    by_name.into_iter().filter_map(|(key, point)| Some((key, point?))).collect()
 }
 
 /// A point that has been read to its end, roots and nodes included. Only such a one can become the first.

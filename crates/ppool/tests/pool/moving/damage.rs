@@ -87,6 +87,24 @@ fn a_backup_restores_the_other_keys_and_no_prune_takes_the_last_whole_one() {
 }
 
 #[test]
+fn no_prune_takes_the_last_whole_backup_of_a_collection_that_has_been_renamed() {
+    let vault = Vault::start(&[]);
+    let directory = &vault.directory[..];
+    vault.back_up();
+    fill(&vault.pool);
+    let whole = vault.back_up();
+    lose_a_node(&vault.pool);
+    refuses(&mut vault.pool.command(&["backup", directory]), NAMED);
+    tell(&vault.pool, each("RENAME log {log}old"));
+    let renamed = "lost parts of \"{log}old\"";
+    refuses(&mut vault.pool.command(&["backup", directory]), renamed);
+    refuses(&mut ppool(&["prune", directory, "--before", &vault.times().pop().unwrap()]), renamed);
+    assert_eq!((vault.times().len(), &vault.times()[0]), (3, &whole));
+    vault.pool.run(&["import", directory, "--at", &whole, "--match", "log"]);
+    assert_eq!(whole_log(&mut vault.pool.redis()), 800);
+}
+
+#[test]
 fn a_running_backup_goes_on_beside_a_loss_that_no_point_can_undo_and_its_stop_fails() {
     let vault = Vault::start(&[]);
     fill(&vault.pool);
