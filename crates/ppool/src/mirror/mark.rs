@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::evictions::{ADVICE, Evictions, Memory};
+use super::evictions::{ADVICE, Evictions};
 use super::spool::{Batch, Command, commands_in};
 use super::{RETRY_AFTER, STOP_PATIENCE};
 use crate::follow::wire::{Reply, Wire, nonsense, put_command};
@@ -33,7 +33,7 @@ pub struct Mark {
     pub commands_done: usize,
     /// The time of that difference, once all its parts have been stored.
     pub next_instant: Option<String>,
-    /// The target's, when the last full copy began. With any since, it has no instant.
+    /// The target's, just before this was written, or when the full copy began. With any since, it has no instant.
     pub evictions: Option<Evictions>,
     /// The keys that the pool could not give at the later instant. The target has an older value of each, or none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -55,6 +55,8 @@ pub struct Session<'a> {
     server: Source,
     connection: Option<Connection>,
     stop: &'a Stop,
+    /// Whether it waits for a target that is full or out of reach.
+    pub is_patient: bool,
     /// How many of a pool's it has.
     pub databases: u64,
     /// The mark's.
@@ -102,8 +104,16 @@ impl<'a> Session<'a> {
         let (info, databases) = open().with_context(|| format!("cannot use {}", server.address))?;
         let database = if databases > DATABASE { DATABASE } else { 0 };
         let is_pool = info.contains("ppool_version:");
-        let mut session =
-            Session { server, connection: None, stop, databases, database, mark: None, is_pool };
+        let mut session = Session {
+            server,
+            connection: None,
+            stop,
+            is_patient: true,
+            databases,
+            database,
+            mark: None,
+            is_pool,
+        };
         ensure!(
             !info.contains("cluster_enabled:1"),
             "{session} is a node of a cluster; name a lone server, or a gateway without --cluster"
@@ -123,10 +133,9 @@ impl<'a> Session<'a> {
         if self.is_pool {
             return Ok(mark);
         }
-        let memory = self.patiently(Memory::ask)?;
-        let mark =
-            if memory.has_kept_all_since(mark.evictions.as_ref()) { mark } else { mark.without_instants() };
-        Ok(Mark { evictions: Some(memory.evictions), ..mark })
+        let now = self.patiently(Evictions::ask)?;
+        let mark = if now.are_none_since(mark.evictions.as_ref()) { mark } else { mark.without_instants() };
+        Ok(Mark { evictions: Some(now), ..mark })
     }
 
     /// The instant that the target has. A server evicts for a transaction only after it, so none is told of without this.
@@ -141,12 +150,16 @@ impl<'a> Session<'a> {
     /// For a target that may have evicted keys.
     fn disown_instant(&mut self) -> anyhow::Error {
         let error = anyhow!(
-            "{self} has evicted keys, or may have before a restart, so it is of no one instant; {ADVICE}, and start a mirror again"
+            "{self} has evicted keys, or may have before a restart or a RESETSTAT, so it is of no one instant; {ADVICE}, and start a mirror again"
         );
-        // If that cannot be written, whoever comes next finds the same count.
         tracing::warn!("taking the instant back: {error}");
-        _ = self.try_commit(&Batch::default(), self.mark.clone().map(Mark::without_instants));
+        self.strike_instants();
         error
+    }
+
+    /// If that cannot be written, whoever comes next goes by the mark's evictions.
+    pub fn strike_instants(&mut self) {
+        _ = self.try_commit(&Batch::default(), self.mark.clone().map(Mark::without_instants));
     }
 
     /// Runs `work`, which may be repeated, until the target has answered. It begins in the mark's database, and must end there.
@@ -163,7 +176,7 @@ impl<'a> Session<'a> {
             };
             let gives_up =
                 self.stop.is_asked() && stopped_at.get_or_insert_with(Instant::now).elapsed() > STOP_PATIENCE;
-            if is_lasting(&error) || gives_up {
+            if is_lasting(&error) || gives_up || !self.is_patient {
                 return Err(error).with_context(|| format!("cannot write to {self}"));
             } else if std::mem::replace(&mut said, error.to_string()) != said {
                 tracing::warn!("cannot write to {self}, trying again: {error}");
@@ -181,13 +194,20 @@ impl<'a> Session<'a> {
     /// Runs the commands once, in one transaction that leaves `next` as the mark. Returns false, and runs none, if somebody else
     /// has changed the mark.
     pub fn try_commit(&mut self, batch: &Batch, next: Option<Mark>) -> Result<bool> {
-        let next = next.map(|mark| Mark { step: rand::random(), ..mark });
+        let mut next = next.map(|mark| Mark { step: rand::random(), ..mark });
+        if let Some(mark) = next.as_mut().filter(|mark| mark.names_an_instant() && !self.is_pool) {
+            // If there has been one, the transaction's own look finds it too.
+            let now = self.patiently(Evictions::ask)?;
+            if now.are_none_since(mark.evictions.as_ref()) {
+                mark.evictions = Some(now);
+            }
+        }
         let (request, count) = self.transaction(batch, next.as_ref())?;
         let last = self.mark.clone();
         let claim = next.as_ref().filter(|mark| mark.names_an_instant() && !self.is_pool);
         let execute = |connection: &mut Connection| {
             if let Some(mark) = claim
-                && !Memory::ask(connection)?.has_kept_all_since(mark.evictions.as_ref())
+                && !Evictions::ask(connection)?.are_none_since(mark.evictions.as_ref())
             {
                 return connection.call(&[b"UNWATCH"]).map(|_| Outcome::Evicted);
             }

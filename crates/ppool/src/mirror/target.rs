@@ -112,14 +112,19 @@ impl<'a> Target<'a> {
                     "{session} lacks the last value of {}, of which the pool had lost parts",
                     mark.left_out.join(", ")
                 )),
-                false if found.names_an_instant() => {
-                    Some(format!("{session} has evicted keys, or may have before a restart; {ADVICE}"))
-                }
+                false if found.names_an_instant() => Some(format!(
+                    "{session} has evicted keys, or may have before a restart or a RESETSTAT; {ADVICE}"
+                )),
                 false => Some(format!(
                     "a full copy to {session} has not ended, or it has evicted keys, so its keys are of different times"
                 )),
             };
             if let Some(objection) = objection.filter(|_| !accepts_loss) {
+                if found.names_an_instant() && !mark.names_an_instant() {
+                    // It may well be full still, and the refusal must not wait for room.
+                    session.is_patient = false;
+                    session.strike_instants();
+                }
                 bail!("{objection}; let a mirror catch up, or give --accept-loss");
             }
             // A mirror that starts meanwhile takes it for another pool's.

@@ -38,6 +38,37 @@ fn a_target_that_has_evicted_keys_has_no_instant_until_the_next_full_copy() {
 }
 
 #[test]
+fn neither_a_restart_nor_a_reset_of_the_counters_hides_an_eviction() {
+    let Some(mut pair) = any_pair() else { return };
+    tell(&pair.pool, each("SET seat sold,SET hold ann EX 9000"));
+    for is_restarted in [false, true] {
+        pair.tell("CONFIG SET maxmemory-policy volatile-lru, CONFIG SET maxmemory 1gb");
+        Mirror::start(&pair.pool, &pair.address, &[]).stop();
+        evict(&pair);
+        if is_restarted {
+            // It comes back without a limit.
+            pair.tell("SAVE");
+            pair.pool.kill("peer");
+            pair.start_peer();
+        } else {
+            pair.tell("CONFIG RESETSTAT");
+        }
+        refuses(&mut ppool(&["promote", &pair.address]), "has evicted keys, or may have");
+        assert!(mark_on(&pair.address)["instant"].is_null());
+    }
+}
+
+#[test]
+fn a_target_that_has_evicted_keys_and_is_still_full_is_refused_without_a_wait() {
+    let Some(pair) = any_pair() else { return };
+    tell(&pair.pool, each("SET hold ann EX 9000"));
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    evict(&pair);
+    pair.tell("CONFIG SET maxmemory 1");
+    refuses(&mut ppool(&["promote", &pair.address]), "has evicted keys");
+}
+
+#[test]
 fn a_first_copy_that_does_not_fit_as_one_transaction_goes_in_parts() {
     let Some(pair) = any_pair() else { return };
     pair.pool.redis().write(0..2000, 0, 4000);
