@@ -65,6 +65,21 @@ pub fn parse_interval(text: &str) -> Result<Duration, String> {
     Some(parse_seconds(text)?).filter(|&it| it >= PAUSE_MIN).ok_or_else(|| "give at least 0.1 seconds".into())
 }
 
+/// Repeats `attempt` while another command has the pool's cut, unless it is stopped.
+pub fn in_turn<T>(stop: &Stop, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut is_waiting = false;
+    loop {
+        match attempt() {
+            Err(error) if error.downcast_ref() == Some(&ExportError::Rival) && !stop.is_asked() => {
+                if !std::mem::replace(&mut is_waiting, true) {
+                    tracing::info!("waiting for another export, backup or mirror to end its cut");
+                }
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Lag {
     name: String,
@@ -134,11 +149,13 @@ impl Rounds {
         stop: &Stop,
         mut round: impl FnMut() -> Result<()>,
     ) -> Result<Option<String>> {
-        let (mut failures_in_a_row, mut is_waiting, mut failure) = (0, false, None);
+        let (mut failures_in_a_row, mut failure) = (0, None);
         while !stop.is_asked() {
-            let began = Instant::now();
-            let outcome = round();
-            let was_waiting = std::mem::take(&mut is_waiting);
+            let mut began = Instant::now();
+            let outcome = in_turn(stop, || {
+                began = Instant::now();
+                round()
+            });
             let pause = match outcome {
                 Ok(()) => {
                     *self.lag.age.lock().expect("a panic aborts") = (0.0, began);
@@ -155,13 +172,6 @@ impl Rounds {
                 }
                 Err(error) if error.is::<Lasting>() => return Err(error),
                 Err(_) if stop.is_asked() => break,
-                Err(error) if error.downcast_ref() == Some(&ExportError::Rival) => {
-                    if !was_waiting {
-                        tracing::info!("waiting for another export, backup or mirror to end its cut");
-                    }
-                    is_waiting = true;
-                    Duration::ZERO
-                }
                 Err(error) => {
                     failure = Some(format!("{error:#}"));
                     tracing::error!(

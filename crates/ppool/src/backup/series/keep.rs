@@ -21,7 +21,7 @@ use super::prune::give_up_before;
 use crate::backup::args::Args;
 use crate::backup::partial::Partial;
 use crate::backup::pass::{Cutter, Hand, repeating};
-use crate::backup::rounds::{Earlier, Incomplete, Lasting, Rounds, parse_interval};
+use crate::backup::rounds::{Earlier, Incomplete, Lasting, Rounds, in_turn, parse_interval};
 use crate::backup::time::{Moment, parse_age};
 use crate::job::Job;
 use crate::say::say;
@@ -68,7 +68,7 @@ pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) 
     let stop = Stop::on_signals()?;
     let (cutter, mut pruner) = (Cutter::new(&args, Some(&stop)), None::<JoinHandle<()>>);
     let Some(every) = every else {
-        say!("{}", repeating(|| keeper.add_point(&cutter))?)?;
+        say!("{}", repeating(|| in_turn(&stop, || keeper.add_point(&cutter)))?)?;
         if let Some(before) = keeper.due_prune(keep) {
             say!("{}", give_up_before(&directory, before)?)?;
         }

@@ -1,6 +1,7 @@
 //! `backup`, `backups`, `prune`, and `import` from their directory.
 
 use std::fs;
+use std::sync::OnceLock;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
@@ -331,13 +332,12 @@ fn a_copier_that_holds_the_lock_keeps_every_file_and_holds_no_backup_up() {
     eventually("it is pruned", || !vault.files().contains(&listed[0]));
 }
 
-#[test]
-fn a_backup_takes_its_turn_beside_another_cut_and_ends_when_its_pool_is_made_anew() {
-    let vault = Vault::start(&[]);
+/// Holds the pool's cut until a backup has met it, which must then wait. `begin` is called once it is held.
+fn hold_cut(vault: &Vault, begin: impl Fn()) {
     let said = || fs::read_to_string(vault.pool.path("backup.log")).unwrap();
-    let mut backup = vault.keep_backing_up(&[]);
     crate::salvage::with_server(&vault.pool, async |server| {
         let hold = async |_| {
+            begin();
             while !said().contains("waiting for another") && !said().contains("another export") {
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
@@ -346,6 +346,26 @@ fn a_backup_takes_its_turn_beside_another_cut_and_ends_when_its_pool_is_made_ane
         while server.at_one_instant(rand::random, hold, std::future::pending()).await.is_err() {}
     });
     assert!(said().contains("waiting for another"), "{}", said());
+}
+
+#[test]
+fn a_single_backup_takes_its_turn_beside_another_cut() {
+    let (vault, backup) = (Vault::start(&[]), OnceLock::new());
+    let spawn = || {
+        let mut command = vault.pool.command(&["backup", &vault.directory]);
+        Process::spawn_logged(&mut command, vault.pool.path("backup.log").as_ref()).unwrap()
+    };
+    hold_cut(&vault, || _ = backup.get_or_init(spawn));
+    assert!(backup.into_inner().unwrap().0.wait().unwrap().success());
+    assert_eq!(vault.times().len(), 1);
+}
+
+#[test]
+fn a_backup_takes_its_turn_beside_another_cut_and_ends_when_its_pool_is_made_anew() {
+    let vault = Vault::start(&[]);
+    let said = || fs::read_to_string(vault.pool.path("backup.log")).unwrap();
+    let mut backup = vault.keep_backing_up(&[]);
+    hold_cut(&vault, || {});
 
     let next = vault.pool.path("next.toml");
     fs::copy(vault.spare.path("pool.toml"), &next).unwrap();
