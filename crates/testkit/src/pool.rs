@@ -175,11 +175,18 @@ impl Pool {
         });
     }
 
-    /// A replica that is still catching up is waited for.
+    /// The replicas that exist must be in reach and without fault at once. Only those that are lacking are waited for.
     #[track_caller]
     pub fn assert_sound(&self) {
+        let report = self.check();
+        let faults = ["damaged", "refused", "disagreements", "unreachable_boxes"];
+        let has_read_all = report["is_partial"] == false && !report["keys"].is_null();
+        let has_leak = report["leaked_bytes"].as_u64().is_some_and(|bytes| bytes > 0);
+        assert!(faults.iter().all(|&name| report[name] == 0) && has_read_all && !has_leak, "{report}");
         eventually("every key has three copies", || self.status()["is_whole"] == true);
-        self.run(&["check"]);
+        if report["sound"] == false {
+            self.run(&["check"]);
+        }
     }
 
     fn log(&self, name: &str) -> PathBuf {

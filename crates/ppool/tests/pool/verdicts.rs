@@ -74,6 +74,7 @@ fn check_does_not_pass_a_pool_whose_new_disk_is_still_being_filled() {
     assert!(report["sound"] == false && report["lagging"] != 0, "{report}");
     assert!(report["partitions_incomplete"].as_u64() > Some(0), "{report}");
     pool.run(&["pace", "off"]);
+    status_once(&pool, "every key has three copies", |status| status["is_whole"] == true);
     pool.assert_sound();
 }
 
