@@ -26,15 +26,18 @@ The options below were weighed by reading and by counting. Only the chosen ones 
 
 To refuse every prune whose first point has a damaged collection would let one key fill the disk, even if no point has that key whole, or it has long been restored.
 So a prune stops only at the last point from before a loss that the latest point still has. To find that takes a reading of the whole directory, which only a prune that has met damage pays for.
+A loss is followed from point to point by the collection's nodes as well as its name, for a rename changes only the name.
 
 ## A copier without the lock
 
-A copier lists the files, and reads them later, in any order and after any time. No way was found for a prune to free room and keep such a copy whole.
+A copier lists the files, and reads them later, in any order and after any time. A prune could free room and keep such a copy whole, by the fourth option, which an independent tester thought of. It was rejected for its cost. None of these was built.
 
 | option | why not |
 |---|---|
 | Put the full point under the difference's name. | It helps only a copier that goes by the order of the names and is never overtaken. And files would change, which copiers that skip known names rely on not to happen. |
 | Delete the old files one prune later. | It only sets a limit on the copier's time, and keeps a second full point for good. |
 | Wait while another process has a file open. | A copier has none open between two files, and one on another machine is not seen. |
+| Remove no name, but rename over each old one a hard link to the new full file. | That frees the blocks, and a copier that opens a listed name late gets a full point on which the later differences rest. But files would change, and readers would have to go by the footer and not the name. The names pile up, 60,000 in a week at one point every 10 s, and each prune must link them all anew. A copier that does not keep hard links copies the full file once for each. |
+| Give the first full file one fixed name, and replace it by a rename. | It is cheaper and weaker: a copy always restores some point, but maybe not the latest. That file would change too. |
 
 So the copier takes the lock that our own readers take, or copies a snapshot of the file system.

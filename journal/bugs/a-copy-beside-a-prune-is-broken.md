@@ -6,7 +6,7 @@
 
 **Cause.** A prune deletes files that the copier has listed, and puts one in their place that it has not. Our own readers hold `points.lock` against that, and the manual told no copier to.
 
-**Fix.** The manual gives the command with `flock`. **A copier that takes no lock can still get a broken copy.** [The design](../tools-check-their-results.md#a-copier-without-the-lock) says why nothing that a prune does can prevent that. Two neighbours were mended: each new directory on the way to the backups is synced, and so is the directory after a prune's deletes.
+**Fix.** The manual gives the command with `flock`. **A copier that takes no lock can still get a broken copy.** [The design](../tools-check-their-results.md#a-copier-without-the-lock) has a way to prevent that by hard links, and the costs for which it was rejected. Two neighbours were mended: each new directory on the way to the backups is synced, and so is the directory after a prune's deletes.
 
 **What it costs.** A prune waits for the copier.
 
