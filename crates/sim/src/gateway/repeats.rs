@@ -109,6 +109,8 @@ fn a_write_that_is_cut_short_is_done_if_it_has_left_and_refused_if_not() {
         backlogs::play(async move |scene, mut client| {
             let reply = write_through_stall(&scene, &mut client, steps, 650).await?;
             assert!(reply == ":2" || reply.starts_with("-UNAVAILABLE"), "after {steps} steps: {reply}");
+            // A refusal may come before the stall ends, and a write that it had denied would land after that.
+            scene.pool.world.sleep(ms(2000)).await;
             assert_eq!(client.first_words("GET b").await, if reply == ":2" { "2" } else { "1" });
             Ok(())
         });
