@@ -28,7 +28,7 @@ use crate::lua::script_cache::Script;
 use crate::pubsub::message::Audience;
 use crate::resp::reply::Reply;
 use crate::resp::words::footprint_bytes;
-use crate::store::{Access, Footprint, Needs, Store};
+use crate::store::{Access, Footprint, Needs, Store, Unsent};
 
 const ATTEMPTS_MAX: usize = 16;
 /// How often commands may turn out to lack keys. A script whose keys lead to each other does so once for each.
@@ -147,6 +147,7 @@ async fn try_slowly(
     }
 
     let _turn_of_tag = store.wait(began_at, helpers.tag_queue(&keys[0]).lock(), NO_TURN).await?;
+    let unsent = Unsent::of_slow_update();
     for _ in 0..ATTEMPTS_MAX {
         // Keys are closed only once a helper is free.
         let turn = Cell::new(Some(await_turn(store, began_at).await?));
@@ -164,7 +165,7 @@ async fn try_slowly(
                 replies
             }))
         };
-        if let Some(answer) = store.update_slowly(keys, began_at, look, think, write).await?
+        if let Some(answer) = store.update_slowly(keys, began_at, &unsent, look, think, write).await?
             && answer.as_ref().err() != Some(&OVERTAKEN)
         {
             return answer;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use client::Database;
 use serde::{Deserialize, Serialize};
 
-use crate::pubsub::message::Message;
+use crate::pubsub::message::{Kind, Message};
 use crate::resp::words::parse_integer;
 
 /// In the order in which Redis prints them. `A` stands for the first ten.
@@ -84,6 +84,14 @@ impl Form {
 /// The key that a channel is named after.
 pub fn key_of(channel: &[u8]) -> Option<Bytes> {
     split(KEYSPACE, channel).map(|(database, name)| database.key(name))
+}
+
+/// Whether a subscription may get any event. A pattern is judged by what stands before its first special byte.
+pub fn may_come_on(kind: Kind, name: &[u8]) -> bool {
+    let special = name.iter().position(|byte| kind == Kind::Pattern && b"*?[\\".contains(byte));
+    let fits =
+        |start: &[u8]| name.starts_with(start) || special.is_some_and(|at| start.starts_with(&name[..at]));
+    fits(KEYSPACE.as_bytes()) || fits(KEYEVENT.as_bytes())
 }
 
 /// The channels on which the expiry of any key is told.

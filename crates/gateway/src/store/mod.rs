@@ -37,13 +37,13 @@ use crate::limits::budget::{Account, CALL_BYTES, RESERVE_BYTES};
 use crate::limits::promise::Promise;
 use crate::limits::task::Task;
 use crate::patience::caller::Caller;
-use crate::pubsub::mesh::NOT_JOINED;
+use crate::pubsub::mesh::{NOT_JOINED, UNWARNED};
 use crate::pubsub::message::Message;
 use crate::resp::reply::{Reply, TURN_REPLY_BYTES_MAX};
 use crate::resp::words::footprint_bytes;
 use crate::shared::WORK_AFTER_STOP_MAX;
 use crate::store::quick_gets::Declines;
-use crate::store::unsent::Unsent;
+pub use crate::store::unsent::Unsent;
 use crate::threads::post::TimedOut;
 use crate::worker::Worker;
 
@@ -455,6 +455,10 @@ impl Store {
     pub async fn learn_events(&self) {
         let Worker { shared, host, .. } = &*self.worker;
         let began_at = self.worker.now();
+        if self.worker.server().is_none() {
+            // No card can be read before that, and no write made.
+            host.timeout(self.time_left(began_at) / 2, self.worker.connected.notified()).await;
+        }
         shared.mesh.learn_events(&**host, self.time_left(began_at) / EVENTS_WAIT_DIVISOR).await;
         self.turn_waited.update(|waited| waited + (self.worker.now() - began_at));
     }
@@ -494,9 +498,10 @@ impl Store {
     }
 
     /// For an update that [`Unsent::with_news`] has undone.
-    async fn wait_to_publish(&self, began_at: Time) -> Result<(), Reply> {
+    async fn wait_to_publish(&self, unsent: &Unsent, began_at: Time) -> Result<(), Reply> {
         let Worker { shared, host, .. } = &*self.worker;
-        self.wait(began_at, shared.mesh.until_it_may_commit(&**host), NOT_JOINED).await
+        self.wait(began_at, shared.mesh.until_it_may_publish(&**host), NOT_JOINED).await?;
+        self.wait(began_at, unsent.until_warned(), UNWARNED).await
     }
 
     /// `keys` are sorted and distinct. If its command has made another call already, its time runs from `waited_since`.
@@ -548,12 +553,13 @@ impl Store {
         &self,
         keys: &[Bytes],
         began_at: Time,
+        unsent: &Unsent,
         look: impl Fn(&mut Draft) -> Seen,
         think: impl AsyncFn(Seen) -> Thought,
         change: impl Fn(&mut Draft, Thought) -> T,
     ) -> Result<Option<T>, Reply> {
         let promise = Promise::new(&self.worker.budget.debts);
-        let (mesh, unsent) = (&self.worker.shared.mesh, Unsent::default());
+        let mesh = &self.worker.shared.mesh;
         let attempt = async |server: &Server, grant: Rc<Grant>| {
             let keys_bytes = transaction_bytes(keys);
             if !grant.covers(keys_bytes) {
@@ -576,8 +582,11 @@ impl Store {
         let outcome = self.with_grant(Access::Write, began_at, attempt).await;
         let Some(done) = outcome.inspect_err(|error| unsent.fail(error, mesh))? else { return Ok(None) };
         match done? {
-            Some(done) => self.announce(Access::Write, done).await.map(Some),
-            None => self.wait_to_publish(began_at).await.map(|()| None),
+            Some(done) => {
+                unsent.finish(&done.1);
+                self.announce(Access::Write, done).await.map(Some)
+            }
+            None => self.wait_to_publish(unsent, began_at).await.map(|()| None),
         }
     }
 
@@ -642,9 +651,10 @@ impl Store {
                 (needs.access, outcome.inspect_err(|error| job.1.fail(error, &self.worker.shared.mesh))?)
             };
             if let Some(done) = done {
+                job.1.finish(&done.1);
                 return self.announce(access, done).await;
             }
-            Box::pin(self.wait_to_publish(began_at)).await?;
+            Box::pin(self.wait_to_publish(&job.1, began_at)).await?;
             waited_since = Some(began_at);
         }
     }

@@ -48,7 +48,7 @@ use tokio::sync::Notify;
 pub use self::mailbox::{Gap, Mailbox};
 use self::outbox::Receipt;
 use self::state::State;
-pub use self::state::{Contact, Peer};
+pub use self::state::{Contact, Peer, Warnings};
 pub use self::subscription::Subscription;
 use crate::cluster::SlotMap;
 use crate::pubsub::events::Events;
@@ -67,6 +67,9 @@ const BEAT_GAP_MAX: Duration = BEAT.saturating_mul(4);
 
 pub const NOT_JOINED: Reply = Reply::unavailable(
     "this gateway cannot find the pool's other gateways; nothing was published or changed, try again",
+);
+pub const UNWARNED: Reply = Reply::unavailable(
+    "a gateway with subscribers of this write's messages does not answer; nothing was changed, try again",
 );
 const CUT_OFF: Reply = Reply::unknown(
     "the write was applied, but this gateway has been cut off, and subscribers may lack its messages",
@@ -232,15 +235,8 @@ impl Mesh {
     }
 
     /// A step that has `messages` may commit only while this holds. One that changes no key cannot stand without them.
-    pub fn may_commit(&self, messages: &[Message], changes_keys: bool) -> bool {
-        self.state().may_commit(if changes_keys { messages } else { &[] })
-    }
-
-    /// Waits until a step that [could not commit](Mesh::may_commit) is worth another try.
-    pub async fn until_it_may_commit(&self, host: &dyn Host) {
-        let warnings = self.state().receipts_of_warnings();
-        are_acknowledged(warnings).await;
-        self.until_it_may_publish(host).await;
+    pub fn may_commit(&self, messages: &[Message], changes_keys: bool, warnings: &mut Warnings) -> bool {
+        self.state().may_commit(if changes_keys { messages } else { &[] }, warnings)
     }
 
     /// A write that has these `messages` has ended unknown, so those who want them are closed.
@@ -254,7 +250,7 @@ impl Mesh {
         are_acknowledged(receipts).await;
     }
 
-    async fn until_it_may_publish(&self, host: &dyn Host) {
+    pub async fn until_it_may_publish(&self, host: &dyn Host) {
         self.once_shown(host, |state| state.may_publish().then_some(())).await;
     }
 
@@ -304,7 +300,7 @@ impl Audience for Mesh {
 }
 
 /// Waits for all of them.
-async fn are_acknowledged(receipts: Vec<Receipt>) -> bool {
+pub async fn are_acknowledged(receipts: Vec<Receipt>) -> bool {
     let mut all = true;
     for receipt in receipts {
         all &= receipt.acknowledged().await;

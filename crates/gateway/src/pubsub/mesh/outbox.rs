@@ -27,10 +27,14 @@ pub enum Note {
     Published(u64),
     Message(Message),
     Changed(#[serde(with = "whole")] Bytes),
-    /// From a source: a write may stand without this message, or without any.
-    Loss(Option<Message>),
+    /// From a source: a write may stand without this message.
+    Loss(Message),
+    /// From a source: how often since it started its writes may have gone without their keyspace events.
+    EventLosses(u64),
     /// From a source: its end may leave a write without its messages for this topic.
     Warning(Kind, #[serde(with = "whole")] Bytes),
+    /// From a source: whether it may do so for any topic.
+    Blanket(bool),
     /// From a source: it will not.
     Farewell,
 }
@@ -43,8 +47,12 @@ impl Note {
                 | Note::Awaits(name, _)
                 | Note::Changed(name)
                 | Note::Warning(_, name) => name.len(),
-                Note::Message(message) | Note::Loss(Some(message)) => message.footprint_bytes(),
-                Note::Follows(_) | Note::Published(_) | Note::Loss(None) | Note::Farewell => 0,
+                Note::Message(message) | Note::Loss(message) => message.footprint_bytes(),
+                Note::Follows(_)
+                | Note::Published(_)
+                | Note::EventLosses(_)
+                | Note::Blanket(_)
+                | Note::Farewell => 0,
             }
     }
 }

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use fabric::Time;
 use serde::{Deserialize, Serialize};
 
+use self::losses::Blanket;
+pub use self::losses::Warnings;
 use self::trust::{Edition, Trust};
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
@@ -85,6 +87,10 @@ struct Source {
     probe: Option<Receipt>,
     /// By kind: the topics for which it may be between a write and its messages at any time. See [`losses`].
     warned_of: [HashSet<Bytes>; 3],
+    /// For now it may be so for any topic.
+    has_blanket: bool,
+    /// So many of its losses of events have been acted on.
+    event_losses: u64,
 }
 
 /// Another gateway, as one that wants to hear from this one.
@@ -99,7 +105,7 @@ struct Follower {
     beats_lost: Option<u32>,
     /// By kind and topic.
     warnings: [HashMap<Bytes, Receipt>; 3],
-    last_warning: Option<Receipt>,
+    blanket: Option<Blanket>,
 }
 
 impl Follower {
@@ -122,6 +128,8 @@ pub struct State {
     /// Its subscribers are closed once it has lacked the roster or a source for so many. No other gateway counts on that.
     doubt_beats_max: u32,
     published: u64,
+    /// How often its writes may have gone without their events.
+    event_losses: u64,
     /// Each with the beat at which somebody last waited for it.
     awaited: HashMap<Bytes, u64>,
     sources: BTreeMap<u64, Source>,
@@ -209,6 +217,7 @@ impl State {
     pub fn publish(&mut self, messages: &[Message]) -> (Vec<u64>, Vec<Receipt>) {
         self.own.has_published = true;
         self.published += messages.len() as u64;
+        self.lift_blankets();
         let mut counts = Vec::from_iter(messages.iter().map(|it| self.subscribers.deliver(it) as u64));
         let mut receipts = Vec::new();
         for follower in self.followers.values_mut().filter(|follower| follower.id.is_some()) {
@@ -287,6 +296,7 @@ impl State {
         }
         self.review_sources(now);
         self.review_warnings();
+        self.lift_blankets();
         self.beaten_at = now;
         self.sources.retain(|_, source| source.peer.is_some() || source.is_being_dialled);
         self.review_followers();
@@ -378,6 +388,7 @@ impl State {
                 source.may_owe |= source.outbox.as_ref().is_some_and(Outbox::is_silent);
                 (source.outbox, source.is_heard, source.is_being_dialled) = (None, false, false);
                 source.probe = None;
+                source.spell_out_blanket(&self.subscribers);
             }
             End::ToFollower(number) => {
                 let follower = self.followers.entry(number).or_default();
@@ -433,14 +444,20 @@ impl State {
                 }
                 Note::Loss(lost) => {
                     source.accounted_for += 1;
-                    self.subscribers.close_for(lost.as_ref());
+                    self.subscribers.close_for(&lost);
                 }
+                Note::EventLosses(count) => {
+                    if std::mem::replace(&mut source.event_losses, count) < count {
+                        self.subscribers.close_for_events();
+                    }
+                }
+                Note::Blanket(is_spread) => source.has_blanket = is_spread,
                 Note::Warning(kind, name) => {
                     if self.subscribers.topics.get(kind, &name).is_some() {
                         source.warned_of[kind as usize].insert(name);
                     }
                 }
-                Note::Farewell => source.warned_of = Default::default(),
+                Note::Farewell => (source.warned_of, source.has_blanket) = Default::default(),
                 Note::Changed(key) => changed.push(key),
                 Note::Listeners(..) | Note::Awaits(..) | Note::Follows(_) => {}
             }
@@ -471,9 +488,14 @@ impl State {
                 Note::Follows(id) if follower.id.is_none() => {
                     follower.id = Some(id);
                     follower.outbox.post(Note::Published(self.published));
+                    follower.outbox.post(Note::EventLosses(self.event_losses));
                 }
                 Note::Follows(_) | Note::Published(_) | Note::Message(_) | Note::Changed(_) => {}
-                Note::Loss(_) | Note::Warning(..) | Note::Farewell => {}
+                Note::Loss(_)
+                | Note::EventLosses(_)
+                | Note::Warning(..)
+                | Note::Blanket(_)
+                | Note::Farewell => {}
             }
         }
     }

@@ -127,11 +127,18 @@ impl Subscribers {
         self.letter_bytes.load(Relaxed) > self.limit_bytes
     }
 
-    /// Closes those that want a `lost` message, or all if that is not known.
-    pub fn close_for(&self, lost: Option<&Message>) {
-        let Some(message) = lost else { return self.close_all() };
-        let mailboxes = self.topics.matching(message).flat_map(|(_, listeners)| listeners.values());
+    /// Closes those that want a `lost` message.
+    pub fn close_for(&self, lost: &Message) {
+        let mailboxes = self.topics.matching(lost).flat_map(|(_, listeners)| listeners.values());
         mailboxes.for_each(|mailbox| mailbox.close(Gap::LinkLost));
+    }
+
+    /// Closes those that may want some keyspace event.
+    pub fn close_for_events(&self) {
+        for kind in Kind::ALL {
+            let topics = self.topics.of_kind(kind).filter(|(name, _)| events::may_come_on(kind, name));
+            topics.for_each(|(name, _)| self.close_topic(kind, name));
+        }
     }
 
     pub fn close_topic(&self, kind: Kind, name: &[u8]) {

@@ -8,8 +8,8 @@ use futures::FutureExt;
 use proptest::prelude::*;
 
 use super::mailbox::{Gap, Mailbox};
-use super::outbox::{Note, Receipt};
-use super::state::{End, Peer, State};
+use super::outbox::{Frame, Note, Receipt};
+use super::state::{End, Peer, State, Warnings};
 use super::{BEAT, BEAT_GAP_MAX, PATIENCE_BEATS, are_acknowledged};
 use crate::pubsub::message::{Kind, Message};
 use crate::resp::reply::Reply;
@@ -71,6 +71,23 @@ impl Pair {
 
     fn publish(&mut self, payload: impl Into<Bytes>) -> Vec<Receipt> {
         self.source.publish(&message(payload)).1
+    }
+
+    /// A further subscriber of the follower, of whom the source has heard.
+    fn join(&mut self, kind: Kind, name: &'static str) -> Arc<Mailbox> {
+        let subscribers = &mut self.follower.subscribers;
+        let client = subscribers.mailboxes.len() as u64 + 1;
+        let mailbox = subscribers.mailboxes.entry(client).or_default().clone();
+        let listeners = subscribers.add(client, kind, &name.into());
+        self.follower.tell_sources(&Note::Listeners(kind, name.into(), listeners as u64));
+        self.exchange();
+        mailbox.confirm();
+        mailbox
+    }
+
+    fn kill_source(&mut self) {
+        self.cut();
+        self.follower.beat(self.now, Some(Vec::new()), Time::ZERO);
     }
 
     fn beats(&mut self, count: u32) {
@@ -139,9 +156,12 @@ fn a_source_that_has_committed_messages_closes_subscribers_unless_it_says_farewe
         let bystander = pair.follower.subscribers.mailboxes.entry(2).or_default().clone();
         pair.follower.subscribers.add(2, Kind::Channel, &"other".into());
         bystander.confirm();
-        assert!(!pair.source.may_commit(&message("sold")), "the follower has not been warned");
+        assert!(
+            !pair.source.may_commit(&message("sold"), &mut Warnings::default()),
+            "the follower has not been warned"
+        );
         pair.exchange();
-        assert!(pair.source.may_commit(&message("sold")));
+        assert!(pair.source.may_commit(&message("sold"), &mut Warnings::default()));
         says_farewell.then(|| pair.source.say_farewell());
         pair.exchange();
         pair.cut();
@@ -156,7 +176,7 @@ fn a_source_that_has_committed_messages_closes_subscribers_unless_it_says_farewe
 #[test]
 fn the_messages_of_writes_that_a_follower_does_not_want_cost_it_nothing() {
     let (mut pair, unwanted) = (Pair::new(), [Message { channel: "other".into(), ..Message::default() }]);
-    assert!(pair.source.may_commit(&unwanted));
+    assert!(pair.source.may_commit(&unwanted, &mut Warnings::default()));
     pair.source.withhold(&unwanted);
     pair.exchange();
     pair.cut();
@@ -166,16 +186,98 @@ fn the_messages_of_writes_that_a_follower_does_not_want_cost_it_nothing() {
 
 #[test]
 fn a_loss_closes_subscribers_whether_or_not_their_link_is_up() {
-    for (is_linked, lost) in
-        [true, false].into_iter().flat_map(|it| [(it, None), (it, Some(message("sold")))])
-    {
+    for is_linked in [true, false] {
         let mut pair = Pair::new();
         (!is_linked).then(|| pair.cut());
-        pair.source.own_up_to_loss(lost.as_ref().map(|[message]| message));
+        pair.source.own_up_to_loss(&message("sold")[0]);
         (!is_linked).then(|| pair.link());
         pair.exchange();
         assert_eq!(pair.mailbox.check(), Err(Gap::LinkLost));
     }
+}
+
+#[test]
+fn a_loss_of_events_closes_just_those_who_may_want_one_whether_or_not_their_link_is_up() {
+    let hit = ["__keyspace@0__:a", "__keyevent@3__:set"].map(|name| (Kind::Channel, name)).into_iter();
+    let hit = hit
+        .chain(["*", "__key*:a", "?_k*", "[_]*", "\\_*", "__keyspace@0__:*"].map(|it| (Kind::Pattern, it)));
+    let spared = [(Kind::Channel, "*"), (Kind::Channel, "__key"), (Kind::Pattern, "chat:*")];
+    for is_linked in [true, false] {
+        let mut pair = Pair::new();
+        let hit = Vec::from_iter(hit.clone().map(|(kind, name)| pair.join(kind, name)));
+        let mut spared = Vec::from(spared.map(|(kind, name)| pair.join(kind, name)));
+        (!is_linked).then(|| pair.cut());
+        pair.source.own_up_to_lost_events();
+        (!is_linked).then(|| pair.link());
+        pair.exchange();
+        spared.push(pair.join(Kind::Pattern, "*"));
+        pair.link();
+        pair.exchange();
+        assert!(hit.iter().all(|mailbox| mailbox.check() == Err(Gap::LinkLost)));
+        assert!(spared.iter().all(|mailbox| mailbox.check().is_ok()));
+    }
+}
+
+/// A subscriber joins during each run of a write. Returns the last of them, and the write, whose third run may commit.
+fn write_beside_joiners(pair: &mut Pair) -> (Arc<Mailbox>, Warnings) {
+    let messages = ["a", "b", "c"].map(|name| Message { channel: name.into(), ..Message::default() });
+    let mut warnings = Warnings::default();
+    for name in ["a", "b"] {
+        pair.join(Kind::Channel, name);
+        assert!(!pair.source.may_commit(&messages, &mut warnings));
+        pair.exchange();
+        pair.beats(1);
+    }
+    let last = pair.join(Kind::Channel, "c");
+    assert!(pair.source.may_commit(&messages, &mut warnings));
+    (last, warnings)
+}
+
+#[test]
+fn a_write_commits_while_subscribers_join_and_its_gateways_death_closes_the_last_of_them() {
+    for is_linked_anew in [false, true] {
+        let mut pair = Pair::new();
+        let (last, _write) = write_beside_joiners(&mut pair);
+        if is_linked_anew {
+            pair.link();
+            pair.exchange();
+        }
+        assert_eq!(last.check(), Ok(()));
+        pair.kill_source();
+        assert_eq!(last.check(), Err(Gap::LinkLost));
+    }
+}
+
+#[test]
+fn a_blanket_ends_with_its_write() {
+    for has_published in [true, false] {
+        let mut pair = Pair::new();
+        let (last, _) = write_beside_joiners(&mut pair);
+        if has_published {
+            drop(pair.publish("sold"))
+        } else {
+            pair.beats(1)
+        }
+        pair.exchange();
+        pair.kill_source();
+        assert_eq!([last.check(), pair.mailbox.check()], [Err(Gap::LinkLost), Ok(())]);
+    }
+}
+
+#[test]
+fn a_write_waits_only_for_the_followers_that_want_its_messages() {
+    let (mut pair, other) = (Pair::new(), [Message { channel: "other".into(), ..Message::default() }]);
+    let hung = pair.source.link_to_follower();
+    let notes = vec![Note::Listeners(Kind::Channel, "other".into(), 1), Note::Follows(3)];
+    pair.source.receive(hung, Frame { taken: 0, notes });
+    let [mut held_up, mut free] = [(); 2].map(|()| Warnings::default());
+    free.wants_blankets = true;
+    assert!(
+        !pair.source.may_commit(&other, &mut held_up) && !pair.source.may_commit(&message("sold"), &mut free)
+    );
+    pair.exchange();
+    let waits = [held_up, free].map(|write| are_acknowledged(write.lacking).now_or_never());
+    assert_eq!(waits, [None, Some(true)]);
 }
 
 /// It may live on where it cannot be reached, and answer writes whose messages it cannot send.

@@ -188,6 +188,28 @@ fn a_subscriber_that_has_missed_the_message_of_an_answered_script_is_closed() {
     assert!(subscriber.is_closed());
 }
 
+/// Whenever a run of the script ends, it has a message for a channel that has only just been subscribed to.
+#[test]
+fn a_slow_script_that_writes_and_publishes_commits_while_subscribers_keep_joining() {
+    const SCRIPT: &str = "for i = 1, 3000000 do end
+        for user = 0, 99 do redis.call('PUBLISH', user, 'sold') end
+        return redis.call('INCR', KEYS[1])";
+    let (_pool, mut writer, mut joiner) = linked_pair(&[]);
+    let mut join = |user: usize| {
+        joiner.call(&format!("SUBSCRIBE {}", user % 100));
+        joiner.call(&format!("UNSUBSCRIBE {}", (user + 98) % 100));
+    };
+    join(0);
+    let sales = std::thread::spawn(move || {
+        for count in 1..=3 {
+            writer.send(&encode(&["EVAL", SCRIPT, "1", "sales"])).unwrap();
+            assert_eq!(writer.reply(), format!(":{count}"));
+        }
+    });
+    (1..).take_while(|_| !sales.is_finished()).for_each(join);
+    sales.join().unwrap();
+}
+
 /// A subscriber has heard of a write through another gateway, which then gets `ending`. Returns whether it is still served.
 fn outlives_a_writers_gateway(pool: &mut Pool, address: &str, ending: Signal) -> bool {
     let writers = spawn_gateway(pool, &["--threads", "1", "--timeout-ms", "60000"]);

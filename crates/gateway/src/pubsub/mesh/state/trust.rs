@@ -40,7 +40,7 @@ impl State {
         let has_lost_events = assumed.as_mut().is_some_and(|old| is_other(std::mem::replace(old, setting)));
         let (known_at, known_count) = known.unwrap_or_default();
         if has_lost_events {
-            self.own_up_to_loss(None);
+            self.own_up_to_lost_events();
         }
         // It takes some beats to tell whether a strange or silent gateway lives, but there may be none.
         let has_all_cards =
