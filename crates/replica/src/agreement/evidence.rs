@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use layout::Bucket;
 use protocol::{BoxSet, Evidence, Heard, Lack, Notes, Rank, Replica, ReplicaSet};
 
@@ -37,14 +38,20 @@ pub(crate) struct Checks(Vec<(Replica, Round)>);
 
 impl Checks {
     pub async fn hear(self, step: &Step) -> Result<(), Fault> {
+        let (pass, mut waits) = (|replica| step.passed.update(|passed| passed.with(replica)), Vec::new());
         for (replica, round) in self.0 {
             step.await_round(replica, round.clone()).await?;
-            if !round.awaited().is_empty() {
-                Box::pin(step.await_witnesses(replica, round.awaited())).await?;
+            match round.awaited() {
+                late if late.is_empty() => pass(replica),
+                late => waits.push((replica, late)),
             }
-            step.passed.update(|passed| passed.with(replica));
         }
-        Ok(())
+        if waits.is_empty() {
+            return Ok(());
+        }
+        // Both boxes of a pair have the same late witness, so they share one round trip to it.
+        let wait = async |(replica, late)| step.await_witnesses(replica, late).await.map(|()| pass(replica));
+        try_join_all(waits.into_iter().map(wait)).await.map(drop)
     }
 }
 

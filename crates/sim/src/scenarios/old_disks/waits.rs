@@ -1,4 +1,4 @@
-//! How long `trust-disk` takes beside a box that is silent.
+//! How long `trust-disk` and calls take beside a box that is silent or late.
 
 use layout::Scratch;
 
@@ -36,6 +36,25 @@ fn trust_disk_waits_only_once_for_a_silent_box() {
                 &format!("it takes {before:?}, and then {after:?}"),
             )?;
             is_served(pool).await
+        });
+    }
+}
+
+/// The third box is a witness of both others, and one round trip to it serves both checks.
+#[test]
+fn a_get_in_a_bare_pool_waits_for_one_round_trip_to_a_late_box() {
+    for late in 0..3 {
+        play_on_seeds(3, bare, async move |pool, caller| {
+            let (world, each_way) = (&pool.world, ms(30));
+            pool.network.distances.borrow_mut().insert(pool.network.boxes[late].address.clone(), each_way);
+            for _ in 0..10 {
+                done(put(pool, &caller, 0).await)?;
+                done(get(pool, &caller, 0).await)?;
+            }
+            let began = world.now();
+            done(get(pool, &caller, 0).await)?;
+            let took = world.now() - began;
+            require(took < each_way * 3, &format!("the get takes {took:?}"))
         });
     }
 }
