@@ -145,6 +145,8 @@ impl Build {
         )
         .await
         {
+            // Another root may have the damaged one's nodes. The pruner frees those that none has.
+            Ok(Some(Some(_))) if in_place_of.is_some() => {}
             Ok(Some(Some(sequel))) => _ = call::follow_up(&hidden, sequel),
             Ok(Some(None)) => return Ok(None),
             Ok(None) | Err(LAPSED) => return Err(Error::Unavailable),

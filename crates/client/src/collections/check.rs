@@ -58,7 +58,13 @@ pub async fn check(hidden: &Hidden, key: &Bytes, collection: &Collection) -> Res
     // The mender is about to tie it again.
     let (needs_tether, mut lacks_tether) = (!tether::may_be_lost(hidden), false);
     for &site in &collection.sites {
-        let is_tied = hidden.get(&hidden.key(site, Part::Tether)).await?.is_some();
+        let item = hidden.get(&hidden.key(site, Part::Tether)).await?;
+        if let Some(item) = &item
+            && tether::is_outdated(hidden, (key, collection), site, &item.value).await?
+        {
+            return Err(Error::Corrupt);
+        }
+        let is_tied = item.is_some();
         count += u64::from(is_tied);
         lacks_tether |=
             needs_tether && !is_tied && collection.sites.len() == 1 && collection.root.top().is_some();

@@ -2,6 +2,7 @@
 //!
 //! - A root may have lost its tether, or the tether its lead. So nothing counts as dead until each has been [tied again](retie).
 //! - A root may have lost nodes. An operator can have it [built anew](Janitor::rescue_collection) from those that are left.
+//! - A root may be back at a key that it had left by a rename. Its nodes are those of the later root, so it is built anew too.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -50,18 +51,20 @@ async fn next_page<T>(
     Ok(found)
 }
 
-/// Gives each site that a root lists a lead to that root, from `cursor` to the end of the pool. A root that moves meanwhile
-/// gets its lead from the rename.
-pub async fn retie(hidden: &Hidden, cursor: &Cell<u64>) -> Result<(), Error> {
-    let visit = async |bucket| {
-        for (key, value) in check::roots(hidden, bucket).await? {
-            let Ok(Collection { sites, moves, .. }) = Collection::decode(&value) else { continue };
-            for site in sites {
-                tether::tie(hidden, site, moves, &key, None).await?;
-            }
+/// Gives each site that a root in the bucket lists a lead to that root. A root that moves meanwhile gets its lead from the rename.
+async fn tie_roots(hidden: &Hidden, bucket: Bucket) -> Result<(), Error> {
+    for (key, value) in check::roots(hidden, bucket).await? {
+        let Ok(Collection { sites, moves, .. }) = Collection::decode(&value) else { continue };
+        for site in sites {
+            tether::tie(hidden, site, moves, &key, None).await?;
         }
-        Ok(Vec::<()>::new())
-    };
+    }
+    Ok(())
+}
+
+/// [Ties](tie_roots) all roots from `cursor` to the end of the pool.
+pub async fn retie(hidden: &Hidden, cursor: &Cell<u64>) -> Result<(), Error> {
+    let visit = async |bucket| tie_roots(hidden, bucket).await.map(|()| Vec::<()>::new());
     loop {
         next_page(hidden, cursor, visit).await?;
         if cursor.get() == 0 {
@@ -111,6 +114,16 @@ async fn nodes_left(hidden: &Hidden, collection: &Collection) -> Result<Nodes, E
 }
 
 impl Janitor {
+    /// Ties the roots in the next few buckets from `cursor` on. It passes over a bucket that is lost, or whose tethers are.
+    pub async fn tie_collections(&self, cursor: &Cell<u64>) -> Result<(), Error> {
+        let hidden = Hidden::new(&self.0);
+        let visit = async |bucket| match tie_roots(&hidden, bucket).await {
+            Ok(()) | Err(Error::Corrupt) => Ok(Vec::<()>::new()),
+            Err(error) => Err(error),
+        };
+        next_page(&hidden, cursor, visit).await.map(drop)
+    }
+
     /// The damaged collections in the next few buckets from `cursor` on, which is 0 at the start and after the last. It passes over
     /// a bucket that is lost itself.
     pub async fn damaged_collections(&self, cursor: &Cell<u64>) -> Result<Vec<Bytes>, Error> {

@@ -15,6 +15,7 @@
 //! unchanged, knows that the site is dead. So are all nodes that are seen before their tether is found absent.
 //!
 //! A salvage or a trusted disk may set a tether or a root back. Nothing is dead until all have been [tied again](super::rescue::retie).
+//! Two roots may then list one site. It belongs to the one with more moves, and the other is [outdated](is_outdated).
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -89,6 +90,27 @@ pub fn may_be_lost(hidden: &Hidden) -> bool {
     map.partitions.iter().any(|it| it.membership.may_have_lost_tethers())
 }
 
+/// Whether the root at `key` still lists a `site` that it has taken to another key. `tether` is the value of that site's.
+pub async fn is_outdated(
+    hidden: &Hidden,
+    (key, collection): (&Bytes, &Collection),
+    site: Site,
+    tether: &[u8],
+) -> Result<bool, Error> {
+    let moves_at = async |key: &Bytes| -> Result<_, Error> {
+        Ok(hidden.collection(key).await?.filter(|it| it.sites.contains(&site)).map(|it| it.moves))
+    };
+    for (_, other) in decode(tether)?.iter().filter(|lead| lead.0 > collection.moves) {
+        // In this order, a rename meanwhile cannot look like it.
+        if let Some(later) = moves_at(other).await?
+            && moves_at(key).await?.is_some_and(|moves| moves < later)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 pub async fn follow(hidden: &Hidden, site: Site) -> Result<Owner, Error> {
     let (tether, scaffold) = (hidden.key(site, Part::Tether), hidden.key(site, Part::Scaffold));
     // A loss may come while this reads, and so may the end of the doubt.
@@ -97,6 +119,7 @@ pub async fn follow(hidden: &Hidden, site: Site) -> Result<Owner, Error> {
     let Some(item) = hidden.get(&tether).await? else {
         return Ok(if is_in_doubt() { Owner::Unsettled } else { Owner::Nobody });
     };
+    let mut owner = None;
     for (_, key) in decode(&item.value)? {
         if key == scaffold {
             if hidden.update(&key, Needs::Entries, |update, key| update.version(key).is_some()).await? {
@@ -104,11 +127,15 @@ pub async fn follow(hidden: &Hidden, site: Site) -> Result<Owner, Error> {
             }
         } else if let Some(collection) = hidden.collection(&key).await?.filter(|it| it.sites.contains(&site))
         {
-            return Ok(Owner::Key(key, collection));
+            owner = Some(Owner::Key(key, collection));
         }
     }
+    // Even a root that lists the site may be outdated by one that has no lead yet.
     if is_in_doubt() {
         return Ok(Owner::Unsettled);
+    }
+    if let Some(owner) = owner {
+        return Ok(owner);
     }
     let version = item.version;
     let cut =

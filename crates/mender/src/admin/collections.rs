@@ -1,14 +1,17 @@
 //! Checks the trees of the collections that a walk has come across, and rescues those that have lost nodes.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use client::Error;
 use client::internal::{Janitor, Rescued};
 use fabric::Host;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use layout::Bucket;
-use replica::Timing;
+use layout::{Bucket, PartitionId};
+use replica::{Node, Retry, Timing};
 
 use super::common::{self, PATIENCE};
 
@@ -50,34 +53,67 @@ pub async fn check(janitor: &Janitor, buckets: Vec<Bucket>) -> Findings {
     findings
 }
 
+/// The partitions that a walk has had to leave out, and why.
+type Closed = BTreeMap<u32, Error>;
+
+fn first_bucket(partition: u32) -> Bucket {
+    Bucket { partition: PartitionId(partition), index: 0 }
+}
+
+/// Asks all `partitions` at once, so that a walk need not wait for each.
+async fn find_closed(node: &Rc<Node>, partitions: Range<u32>) -> Closed {
+    let deadline = node.context.host.now() + PATIENCE;
+    let ask = async |partition| {
+        let retry = Retry::new(node, first_bucket(partition), deadline);
+        let error = Error::from(retry.run(async |step| step.hear_quorum().await).await.err()?);
+        (error != Error::Corrupt).then_some((partition, error))
+    };
+    join_all(partitions.map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Has `next_page` take a cursor through each partition that is not `closed`, and adds to those the ones that do not serve.
+async fn walk(
+    node: &Rc<Node>,
+    closed: &mut Closed,
+    mut next_page: impl AsyncFnMut(&Cell<u64>) -> Result<(), Error>,
+) {
+    let (host, partitions) = (&node.context.host, node.geometry.partitions);
+    for partition in 0..partitions {
+        let (cursor, mut served_at) = (Cell::new(first_bucket(partition).to_word()), host.now());
+        while !closed.contains_key(&partition) {
+            match next_page(&cursor).await {
+                Ok(()) if Bucket::from_word(cursor.get()).index == 0 => break,
+                Ok(()) => served_at = host.now(),
+                Err(error) if host.now() > served_at + PATIENCE * OPENING_PATIENCES => {
+                    closed.insert(partition, error);
+                    closed.extend(find_closed(node, partition + 1..partitions).await);
+                }
+                Err(_) => host.sleep(PATIENCE / 20).await,
+            }
+        }
+    }
+}
+
 /// Builds each damaged collection anew from what is left of it, and tells `announce` its key and what came of that.
-/// It fails if some keys do not serve, and may be run again.
+/// It passes over the keys that do not serve, and then fails. It may be run again.
 pub async fn rescue_collections(
     host: Rc<dyn Host>,
     addresses: &[String],
     mut announce: impl FnMut(&[u8], Result<Rescued, Error>),
 ) -> Result<(), common::Error> {
-    let node = replica::connect(host.clone(), addresses, Timing::default(), PATIENCE).await?;
-    let (janitor, cursor) = (Janitor::new(node.clone()), Cell::new(0));
-    let mut served_at = host.now();
-    let outcome = loop {
-        let damaged = match janitor.damaged_collections(&cursor).await {
-            Ok(damaged) => damaged,
-            Err(error) if host.now() > served_at + PATIENCE * OPENING_PATIENCES => break Err(error),
-            Err(_) => {
-                host.sleep(PATIENCE / 20).await;
-                continue;
-            }
-        };
-        for key in damaged {
+    let node = replica::connect(host, addresses, Timing::default(), PATIENCE).await?;
+    let (janitor, mut closed) = (Janitor::new(node.clone()), Closed::new());
+    // Only its tether shows that a root has come back to a key which it had left.
+    walk(&node, &mut closed, async |cursor| janitor.tie_collections(cursor).await).await;
+    let rescue = async |cursor: &Cell<u64>| {
+        for key in janitor.damaged_collections(cursor).await? {
             let outcome = janitor.rescue_collection(&key).await.transpose();
             outcome.into_iter().for_each(|outcome| announce(&key, outcome));
         }
-        if cursor.get() == 0 {
-            break Ok(());
-        }
-        served_at = host.now();
+        Ok(())
     };
+    walk(&node, &mut closed, rescue).await;
     node.leave().await;
-    outcome.map_err(|error| common::Error::Refused(format!("some keys do not serve ({error})")))
+    let Some(error) = closed.values().next() else { return Ok(()) };
+    Err(common::Error::Refused(format!("the keys of {} partitions do not serve ({error})", closed.len())))
 }

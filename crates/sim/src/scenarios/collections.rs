@@ -62,7 +62,7 @@ pub(super) async fn hidden_keys(server: &Server) -> Result<Vec<Bytes>, String> {
     Ok(keys)
 }
 
-async fn rename(server: &Server, from: &'static str, to: &'static str) -> Result<(), String> {
+pub(super) async fn rename(server: &Server, from: &'static str, to: &'static str) -> Result<(), String> {
     require(
         said(server.update([from, to], move |it| rename_in(it, from, to)).await)?,
         "there is nothing to rename",

@@ -1,12 +1,12 @@
 //! What a salvage costs a large collection: only the elements that are gone.
 
 use bytes::Bytes;
-use client::{Error, Expiry, Server};
+use client::{Error, Expiry, HashSlot, Server};
 use tree::Node;
 
 use super::answers::said;
-use super::collections::{fill, hidden_keys, play_roomy, read_all, read_cold};
-use super::salvage::salvage;
+use super::collections::{fill, hidden_keys, play_roomy, read_all, read_cold, rename};
+use super::salvage::{boxes_of, mend_what_can_be, salvage, without};
 use super::transactions::another_server;
 use super::*;
 use crate::collections::{grow, has_no_nodes, has_only_live_nodes, insist};
@@ -50,6 +50,13 @@ async fn largest_node(server: &Server, keys: Vec<Bytes>, is_leaf: bool) -> Resul
         cursor = Some(next);
     }
     nodes.into_iter().max().map(|it| it.2).ok_or("there is no such node".into())
+}
+
+/// Another name of the same hash slot, so that a rename to it leaves the nodes where they are, in another bucket.
+fn neighbour(pool: &Pool) -> &'static str {
+    let place = |key: &str| (HashSlot::of(key.as_bytes()), pool.plan.geometry.locate(key.as_bytes()).0);
+    let ((slot, bucket), mut names) = (place(KEY), (0..).map(|number| format!("hall{number}")));
+    names.find(|it| place(it).0 == slot && place(it).1 != bucket).expect("names never end").leak()
 }
 
 async fn rescue(pool: &Pool) -> Result<Vec<String>, String> {
@@ -108,4 +115,39 @@ fn a_salvage_that_drops_a_node_gives_errors_and_then_costs_only_what_that_node_h
             has_no_nodes(pool).await
         });
     }
+}
+
+#[test]
+fn a_salvage_that_brings_back_the_old_name_of_a_collection_costs_the_new_one_nothing() {
+    play_roomy(async |pool, server| {
+        let (renamed, bucket) = (neighbour(pool), pool.plan.geometry.locate(KEY.as_bytes()).0);
+        fill(&server, KEY).await?;
+        has_only_live_nodes(pool).await?;
+        kill_all(pool, Role::Mender);
+        let (_, mover) = another_server(pool).await?;
+        let [holders @ .., lagging] = boxes_of(pool, &mover, bucket).await;
+        without(pool, &mover, &lagging, rename(&mover.server, KEY, renamed)).await?;
+        for model in holders {
+            pool.auditor.damaged.borrow_mut().push(model.address.clone());
+            model.overwrite(slot_on(pool, &model, bucket), &[0xa5; layout::SLOT_BYTES]);
+        }
+        mend_what_can_be(pool).await?;
+        salvage(pool, bucket).await?;
+        scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
+
+        // The pruner comes by many times.
+        pool.world.sleep(ms(5000)).await;
+        said(grow(&server, renamed, 8).await)?;
+        pool.world.sleep(ms(5000)).await;
+        require(read_cold(pool, renamed).await? == 88, "a write is missing")?;
+        require(check(pool).await?.problems.iter().any(|it| it.contains(KEY)), "the check does not name it")?;
+        let named = rescue(pool).await?;
+        require(
+            named.len() == 1 && named[0].starts_with(&format!("{KEY} Ok")),
+            &format!("it says {named:?}"),
+        )?;
+        insist(pool, async |server| server.delete(KEY).await).await?;
+        has_only_live_nodes(pool).await?;
+        require(read_cold(pool, renamed).await? == 88, "a write is missing")
+    });
 }
