@@ -48,7 +48,7 @@ The writes that only those boxes have are lost, also if they come back, and gets
 A transaction may be left in part. Keys that have no replica on any other box vanish. \
 Start the boxes on their disks instead if you can: that loses nothing.";
 
-/// Rescues the large collections that have lost parts, and names each. Returns whether none is left damaged, as far as keys serve.
+/// Rescues the large collections that have lost parts, and names each. Returns whether it has looked at all, and none is left damaged.
 pub async fn rescue_collections(host: Rc<dyn Host>, addresses: &[String]) -> Result<bool> {
     let (mut unsaid, mut are_all_rescued) = (None, true);
     let announce = |key: &[u8], outcome: Result<Rescued, client::Error>| {
@@ -66,8 +66,10 @@ pub async fn rescue_collections(host: Rc<dyn Host>, addresses: &[String]) -> Res
     };
     if let Err(error) = admin::rescue_collections(host, addresses, announce).await {
         say!(
-            "not all collections were looked at, for {error}. Once they do, run `ppool salvage --all --accept-loss`"
+            "not all collections were looked at, for {error}. Do what `ppool status` advises. \
+             Once all keys serve, run `ppool salvage --all --accept-loss`"
         )?;
+        are_all_rescued = false;
     }
     unsaid.map_or(Ok(are_all_rescued), Err)
 }

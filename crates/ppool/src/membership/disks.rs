@@ -33,9 +33,10 @@ pub fn trust_disk(args: TrustArgs) -> Result<()> {
         let address = &args.address;
         match admin::trust_disk(host.clone(), addresses, address).await? {
             Trusted::LetIn => {
- say!("{address} is let in, and its keys serve in a moment")?;
- ensure!(rescue_collections(host, addresses).await?, "a collection stays damaged");
-}
+                say!("{address} is let in, and its keys serve in a moment")?;
+                let are_sound = rescue_collections(host, addresses).await?;
+                ensure!(are_sound, "the disk stays trusted, but not all collections are known to be sound");
+            }
             Trusted::WaitsFor(others) => say!(
                 "{address} is trusted until it restarts, but no mender can be elected without {}; see `ppool status`",
                 others.join(" or ")

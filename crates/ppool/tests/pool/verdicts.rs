@@ -23,6 +23,15 @@ fn replace_mender(pool: &mut Pool, flags: &[&str]) {
     pool.spawn("mender0", pool.command(&["mender"]).args(flags));
 }
 
+/// Those of nine boxes that have these bytes.
+fn boxes_with(pool: &Pool, mark: &[u8]) -> Vec<usize> {
+    let has_it = |index: &usize| {
+        let region = fs::read(pool.path(&format!("box{index}.region"))).unwrap();
+        region.windows(mark.len()).any(|it| it[0] == mark[0] && it == mark)
+    };
+    (0..9).filter(has_it).collect()
+}
+
 /// A pool in which a rebuild takes minutes.
 fn capped_pool(flags: &[&str]) -> Pool {
     let pool = Pool::start(flags);
@@ -35,12 +44,7 @@ fn capped_pool(flags: &[&str]) -> Pool {
 #[test]
 fn salvage_counts_the_partitions_whose_only_replica_was_still_being_built() {
     let mut pool = capped_pool(&["--boxes", "9", "--racks", "3", "--box-size", "32M"]);
-    let mark = value(1234, 0, 6000);
-    let has_the_key = |index: &usize| {
-        let region = fs::read(pool.path(&format!("box{index}.region"))).unwrap();
-        region.windows(mark.len()).any(|it| it[0] == mark[0] && it == mark)
-    };
-    let lost = Vec::from_iter((0..9).filter(has_the_key));
+    let lost = boxes_with(&pool, &value(1234, 0, 6000));
     let shared = pool.status()["boxes"][lost[0]]["replicas"].as_u64().unwrap();
     let names = Vec::from_iter(lost.iter().map(|index| format!("box{index}")));
 
@@ -56,11 +60,33 @@ fn salvage_counts_the_partitions_whose_only_replica_was_still_being_built() {
     for name in &names {
         salvage.args(["--lost", &pool.node(name).addr]);
     }
-    let said = testkit::succeeds(&mut salvage);
+    let output = finish(&mut salvage);
+    let said = String::from_utf8_lossy(&output.stdout);
+    // At this pace the keys that must first be copied do not serve in time, and nothing else may fail it.
+    let is_unchecked = said.contains("not all collections were looked at");
+    assert!(
+        output.status.code() == Some(is_unchecked.into()) && !said.contains("stays damaged"),
+        "{output:?}"
+    );
     let counts =
         said.lines().filter_map(|it| it.split_once(" partitions had no replica left")?.0.parse::<u64>().ok());
     // A few small ones may have been rebuilt.
     assert!((shared / 2..=shared).contains(&counts.sum()), "they shared {shared} partitions: {said}");
+}
+
+#[test]
+fn salvage_fails_if_it_could_not_look_at_every_collection() {
+    let pool = Pool::start(&["--boxes", "9", "--racks", "3", "--box-size", "16M", "--keys", "4096"]);
+    let mark = value(7, 0, 6000);
+    pool.redis().write_through(PASSING, 7..8, 0, 6000);
+    eventually("every copy has landed", || pool.check()["lagging"] == 0);
+    let holders = Vec::from_iter(boxes_with(&pool, &mark).into_iter().map(|index| format!("box{index}")));
+    holders.iter().for_each(|name| pool.kill(name));
+    // That key still waits for the other two.
+    let output =
+        finish(&mut pool.command(&["salvage", "--accept-loss", "--lost", &pool.node(&holders[0]).addr]));
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("not all collections were looked at") && !output.status.success(), "{output:?}");
 }
 
 #[test]
