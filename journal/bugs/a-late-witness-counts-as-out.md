@@ -14,21 +14,25 @@ The wait is the call's own, and counts once for all its checks. In the shared ro
 A box whose connection is broken costs nothing more.
 
 An independent test of the fix put a number on "slows them": with 100 ms more each way on one of three bare boxes, most of a pipeline's `SET`s were refused. The two boxes of a pair were checked one after the other, though they wait for the same witness.
-They now wait together. In the simulator that took a get from two round trips to the late box to one. On real processes it gained less. These are single runs of debug builds on a busy machine:
+They now wait together, which takes a get from two round trips to the late box to one. These are single runs of debug builds on a busy machine, with 100 ms more each way:
 
-| 100 ms more each way | before the fix | with it | waiting together |
-|---|---|---|---|
-| `GET` | 14 ms | 516 ms | 404 ms |
-| `SET` | about 17 ms | not measured | 0.52 to 1.2 s |
-| refused of a pipeline of 40 `SET`s | 0 | 34 and 38 | 37 |
-| `KEYS` over 300 keys | 1.0 s | over 60 s | 38 s |
+| | boxes' files | before the fix | with it | waiting together |
+|---|---|---|---|---|
+| the median `GET` | in memory | | 411 ms | 206 ms |
+| | on a disk | 14 ms | 516 ms | 404 ms |
+| a `SET` | in memory | | 0.5 to 1.3 s | 0.4 to 1.1 s |
+| | on a disk | | | 0.5 to 1.2 s |
+| refused of a pipeline of 40 `SET`s | in memory | | 36 | 33 |
+| | on a disk | 0 | 34 and 38 | 37 |
+| `KEYS` over 300 keys | in memory | | | 74 s |
+| | on a disk | 1.0 s | over 60 s | 38 s |
 
-With 10 ms more each way a `GET` takes 21 to 57 ms, and none of those `SET`s is refused.
+With 10 ms more each way a `GET` takes 21 to 60 ms, and none of those `SET`s is refused.
 
 The refusals follow from the rule. A write is checked after its look and again after it has changed the notes, and each check needs a note that the late box gave after the check began. Beside a late box a pipeline's writes run one by one, so its 2 s hold only a few.
 To share one reading among them would miss a write that others secure between two. To count the box as out for the rest of a pipeline would bring the bug back.
 
-Some excess is left, and was not tried. A `GET` still takes two round trips to that box. By the code, the rounds that do without the late witness still ask it, and their unanswered frames fill the link's window ahead of the one that counts. The simulator has no window.
+Some excess is left, and was not tried. A link to a box on a disk has one frame in flight. By the code, the rounds that do without the late witness still ask it, so the frame that counts waits behind theirs. A listing pays for one partition after the other.
 A call that must wait for that box anyway could also use it as a replica, which would need no check and allow batches.
 
 **What is left.** With that rack really out, no trace of the write is in reach.
