@@ -16,6 +16,7 @@
 **The six failing pools were past two limits.** They had been taken for threads that revoke each other's leases in a circle, and for a bucket full of dead transactions' remains.
 The simulator sizes a box's table of leases for its servers, and that test starts six gateway threads instead. A trace showed a thread that could claim no slot, and so ran grace again and again.
 The other two pools had records of six entries. An `MSET` of two present keys that share a bucket needs seven. With a lease for each thread and room for seven, all sixteen pass.
+A second reader agreed by the arithmetic, if the menders' leases are counted. Whether threads that have a lease lose it needlessly in a full table was not looked into.
 
 **Two forms of the `MGET` script showed nothing.** They held up the boxes of one key. The quick get then declined, and the command ran as a transaction. Only switching the bug on told us so.
 

@@ -101,6 +101,9 @@ async fn lose_the_decision(scene: Scene, after: Duration, fault: Fault) -> Resul
         let has_failed_alone = place == 0 && !is_done(replies.first()) && !is_in_doubt(1);
         are_applied.extend((!has_failed_alone).then_some(is_applied));
     }
+    if !appended.iter().all(|reply| reply == ":2" || reply == ":3" || reply.starts_with("-UNAVAILABLE")) {
+        return Err(story);
+    }
     let has_waited = appended.iter().any(|reply| reply.starts_with('-'));
     if has_waited && !is_in_doubt(1) {
         return Err(format!("keys wait, though the batch has ended: {story}"));
