@@ -44,7 +44,7 @@
 use bytes::{Buf, BufMut};
 
 /// The version of this format. Peers that differ refuse each other when they connect.
-pub const VERSION: u16 = 9;
+pub const VERSION: u16 = 10;
 /// The first address of the scratch space.
 pub const SCRATCH: u64 = 1 << 55;
 /// A slot of the lease table: the key, then one word that the box does not interpret.
