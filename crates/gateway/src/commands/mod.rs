@@ -48,6 +48,7 @@ pub mod tracking;
 mod unsupported;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -68,7 +69,7 @@ pub use self::subcommand::{bad_subcommand, check_subcommand};
 use crate::draft::Draft;
 use crate::lua::script_cache::CacheDraft;
 use crate::pubsub::message::Kind;
-use crate::resp::reply::{Answer, REPLY_BYTES_MAX, Reply};
+use crate::resp::reply::{self, Answer, Listing, REPLY_BYTES_MAX, Reply};
 use crate::resp::words::{WORD_OVERHEAD_BYTES, lowercase, parse_integer};
 use crate::stats::activity::Label;
 use crate::store::session::Session;
@@ -522,13 +523,25 @@ pub fn name_at(place: u8) -> Option<&'static str> {
     Some(COMMANDS.get(usize::from(place))?.name)
 }
 
+/// More than one command's description takes, in memory or on the wire.
+const DESCRIPTION_BYTES: usize = 640;
+
 fn describe_commands(_: &mut Session, words: &[Bytes]) -> Answer {
     let (subcommand, names) = words[1..].split_first().map_or((&b"info"[..], &[][..]), |(a, b)| (a, b));
     match (&lowercase(subcommand)[..], names) {
         (b"count", []) => Ok(Reply::Integer(COMMANDS.len() as i64)),
         (b"list", []) => Ok(Reply::Array(COMMANDS.iter().map(|command| Reply::bulk(command.name)).collect())),
         (b"docs", _) => Ok(Reply::Map(Vec::new())),
-        (b"info", []) => Ok(Reply::Array(COMMANDS.iter().map(describe).collect())),
+        (b"info", []) => {
+            // All at once they are hundreds of small blocks, which take more memory than they are charged.
+            let page = |places: Range<u64>| Ok(places.map(|at| describe(&COMMANDS[at as usize])).collect());
+            Ok(Listing::reply(
+                reply::Form::Array,
+                COMMANDS.len() as u64,
+                COMMANDS.len() * DESCRIPTION_BYTES,
+                Arc::new(page),
+            ))
+        }
         (b"info", _) => {
             Ok(Reply::Array(names.iter().map(|name| find(name).map_or(Reply::Nil, describe)).collect()))
         }
