@@ -22,3 +22,13 @@ Our first guess was a request that is not charged, but what was in use matched t
 **Fix.** While a gateway is larger than its flags allow, whoever frees a block of 32 KiB or more gives its pages back. Two runs then peaked at 133 and 135 MiB.
 
 **Cost.** One system call for each such block, and its page faults when it is used again. A gateway within its flags pays nothing.
+
+## A flood of `COMMAND` reached the bound
+
+**Found by** `small_requests_with_large_replies_that_nobody_reads`, once in CI: 146 MiB, against 146. Four more runs peaked at 124 to 143, and six of 815b8476's release build at 115 to 130.
+
+**Cause.** Each reply to `COMMAND` was a tree of hundreds of small blocks. Those are charged by their contents, and not by what the allocator rounds them to, and no thread looks at the process's size for small blocks. We did not account for every MiB.
+
+**Fix.** That reply is made page by page as it is sent, like a long range. It is charged as before. Five runs then peaked at 62 to 70 MiB.
+
+**What is left.** Other replies with many short arrays are undercharged in the same way.
