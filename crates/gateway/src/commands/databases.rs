@@ -33,11 +33,21 @@ pub fn key_beside(other: &[u8], name: &[u8]) -> Bytes {
     Database::of(other).unwrap_or_default().0.key(name)
 }
 
+#[inline]
+fn may_cross(request: &Request) -> bool {
+    matches!(request.command.action, Action::Keyed { keys: Keys::Copied | Keys::Moved, .. })
+}
+
+/// Whether it may reach keys of another database than its connection's.
+#[inline]
+pub fn may_leave(request: &Request) -> bool {
+    may_cross(request) || request.is_script()
+}
+
 /// Turns the names of a new request into the keys of database 0. Nearly all are that already.
 #[inline]
 pub(super) fn place_new(request: &mut Request) {
-    let may_cross = matches!(request.command.action, Action::Keyed { keys: Keys::Copied | Keys::Moved, .. });
-    if may_cross || !request.all_keys().all(|name| Database::is_bare(name)) {
+    if may_cross(request) || !request.all_keys().all(|name| Database::is_bare(name)) {
         rewrite(request, Database::FIRST, |name| name);
     }
 }
@@ -56,15 +66,20 @@ fn rewrite(request: &mut Request, database: Database, name: fn(&[u8]) -> &[u8]) 
         request.words.push(request.words[1].clone());
     }
     let words = &request.words;
-    let target = match request.command.name {
-        "move" => parse(&words[2]).ok(),
-        "copy" => copy_options(&words[3..]).ok().and_then(|(database, _)| database),
-        _ => None,
-    };
+    let target = target_of(request);
     let places = request.all_keys().map(|key| words.element_offset(key).expect("a key is one of the words"));
     for (count, place) in SmallVec::<[_; 4]>::from_iter(places).into_iter().enumerate() {
         let database = target.filter(|_| count == 1).unwrap_or(database);
         request.words[place] = database.key(name(&request.words[place]));
+    }
+}
+
+/// The database that a MOVE or a COPY names.
+fn target_of(request: &Request) -> Option<Database> {
+    match request.command.name {
+        "move" => parse(&request.words[2]).ok(),
+        "copy" => copy_options(&request.words[3..]).ok()?.0,
+        _ => None,
     }
 }
 
@@ -109,16 +124,26 @@ fn check_distinct(from: &Bytes, to: &Bytes) -> Result<(), Reply> {
     }
 }
 
-/// The database that a SELECT leads to.
-pub fn to_select(session: &Session, word: &[u8]) -> Result<Database, Reply> {
-    // Clients there work out a key's hash slot from its name.
-    if session.shared().cluster.is_some() && integer(word)? != 0 {
+/// The database that a SELECT leads to. A cluster has only database 0, for its clients work out a key's hash slot from its name.
+pub fn to_select(word: &[u8], is_in_cluster: bool) -> Result<Database, Reply> {
+    if is_in_cluster && integer(word)? != 0 {
         return Err(Reply::fixed_error("ERR SELECT is not allowed in cluster mode"));
     }
     parse(word)
 }
 
+/// Refuses to put a key where no client of a cluster can [select](to_select) it.
+pub fn check_target(request: &Request, is_in_cluster: bool) -> Result<(), Reply> {
+    if !is_in_cluster || target_of(request).is_none_or(|target| target == Database::FIRST) {
+        Ok(())
+    } else if request.command.name == "move" {
+        Err(Reply::fixed_error("ERR MOVE is not allowed in cluster mode"))
+    } else {
+        Err(Reply::fixed_error("ERR Copying to another database is not allowed in cluster mode"))
+    }
+}
+
 pub fn select(session: &mut Session, words: &[Bytes]) -> Answer {
-    session.select(to_select(session, &words[1])?);
+    session.select(to_select(&words[1], session.is_in_cluster())?);
     Ok(Reply::OK)
 }

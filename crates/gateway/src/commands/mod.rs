@@ -881,10 +881,12 @@ fn call_from_script(
     match (request.command.name, &request.words[..]) {
         ("ping", [_]) => Ok(Reply::Status("PONG")),
         ("ping" | "echo", [_, message]) => Ok(Reply::Bulk(message.clone())),
-        ("select", [_, number]) => Ok(Reply::of(databases::parse(number).map(|chosen| {
-            *database = chosen;
-            Reply::OK
-        }))),
+        ("select", [_, number]) => {
+            Ok(Reply::of(databases::to_select(number, scope.is_in_cluster).map(|chosen| {
+                *database = chosen;
+                Reply::OK
+            })))
+        }
         ("ping", _) => Ok(Reply::wrong_arity("ping")),
         _ if request.is_script() || !request.runs_on_draft() => {
             Err(Reply::fixed_error("ERR This Redis command is not allowed from script"))

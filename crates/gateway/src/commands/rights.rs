@@ -20,14 +20,17 @@ use crate::users::{Context, Deed, Denial, Denials, Reason, Use, User, catalogue}
 /// Whose script it is, and where it begins.
 pub struct Scope {
     pub database: Database,
+    /// It must then stay in database 0.
+    pub is_in_cluster: bool,
     pub user: Option<Arc<User>>,
-    /// A helper process has none.
+    /// For the denials of `user`. A helper process has none.
     pub log: Option<(Arc<Denials>, Arc<Client>)>,
 }
 
-pub static PLAIN: Scope = Scope { database: Database::FIRST, user: None, log: None };
+pub static PLAIN: Scope = Scope { database: Database::FIRST, is_in_cluster: false, user: None, log: None };
 
-/// Checks a command of a session that is not [plain](Session::is_plain), and puts its keys in `database`.
+/// Checks a command, and puts its keys in `database`. Those of a [plain](Session::is_plain) session need neither, unless they
+/// [may leave](databases::may_leave) a cluster's only database.
 pub fn admit(
     session: &Session,
     mut request: Request,
@@ -36,6 +39,7 @@ pub fn admit(
 ) -> Result<Request, Reply> {
     databases::place(&mut request, database);
     check(session, &mut request, database, context)?;
+    databases::check_target(&request, session.is_in_cluster())?;
     Ok(request)
 }
 
@@ -49,7 +53,8 @@ pub fn check(
     let log = || (session.shared().users.denials.clone(), session.shared_client());
     let user = session.login.as_ref().map(|login| &login.user);
     if request.is_script() {
-        request.scope = Some(Arc::new(Scope { database, user: user.cloned(), log: Some(log()) }));
+        let (is_in_cluster, log) = (session.is_in_cluster(), user.map(|_| log()));
+        request.scope = Some(Arc::new(Scope { database, is_in_cluster, user: user.cloned(), log }));
     }
     let Some(user) = user else { return Ok(()) };
     judge(user, request, database).map_err(|refusal| {
@@ -61,6 +66,7 @@ pub fn check(
 impl Scope {
     /// The same for a command of a script, whose keys are in `database`.
     pub fn check(&self, request: &Request, database: Database) -> Result<(), Reply> {
+        databases::check_target(request, self.is_in_cluster)?;
         let Some(user) = &self.user else { return Ok(()) };
         let report =
             |it: Refusal| it.report(user, Context::Script, self.log.as_ref(), "ERR ACL failure in script:");

@@ -63,8 +63,8 @@ struct SentRequest {
     words: Vec<Word>,
     /// A script goes by its place among the job's sources.
     binding: Option<Binding<usize, SentReply>>,
-    /// The database of a script, and its user by its place among the job's.
-    scope: Option<(Database, Option<usize>)>,
+    /// The database of a script, whether it runs in a cluster, and its user by its place among the job's.
+    scope: Option<(Database, bool, Option<usize>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,16 +154,23 @@ impl SentRequest {
                 users.len() - 1
             })
         };
-        let scope =
-            request.scope.as_ref().map(|scope| (scope.database, scope.user.as_ref().map(&mut place_of)));
+        let scope = request
+            .scope
+            .as_ref()
+            .map(|scope| (scope.database, scope.is_in_cluster, scope.user.as_ref().map(&mut place_of)));
         SentRequest { place: request.place(), words, binding, scope }
     }
 
     fn open(self, scripts: &[Arc<Script>], users: &[Arc<User>]) -> Request {
         let binding =
             self.binding.map(|it| it.map(|place| scripts[place].clone(), |error| Box::new(error.into())));
-        let scope = |(database, user): (_, Option<usize>)| {
-            Arc::new(Scope { database, user: user.map(|place| users[place].clone()), log: None })
+        let scope = |(database, is_in_cluster, user): (_, _, Option<usize>)| {
+            Arc::new(Scope {
+                database,
+                is_in_cluster,
+                user: user.map(|place| users[place].clone()),
+                log: None,
+            })
         };
         let (command, words) = (&COMMANDS[usize::from(self.place)], receive(self.words));
         Request { command, words, binding, scope: self.scope.map(scope), trail: None }

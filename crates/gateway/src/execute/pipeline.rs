@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use crate::args::Order;
 use crate::commands::keyspace::Walk;
-use crate::commands::{Action, Request, pubsub, rights, tracking};
+use crate::commands::{Action, Request, databases, pubsub, rights, tracking};
 use crate::execute;
 use crate::execute::read_batch::{self, Read};
 use crate::execute::transaction::Transaction;
@@ -218,7 +218,8 @@ impl Pipeline {
     #[inline]
     pub fn admit(&self, session: &Session, request: Request) -> Result<Request, Reply> {
         let switched_to = self.transaction.switched_to();
-        if session.is_plain() && switched_to.is_none() {
+        let may_leave_cluster = databases::may_leave(&request) && session.is_in_cluster();
+        if session.is_plain() && switched_to.is_none() && !may_leave_cluster {
             return Ok(request);
         }
         rights::admit(session, request, switched_to.unwrap_or(session.database()), || self.context())

@@ -181,8 +181,8 @@ impl Transaction {
         let queue = self.queue.as_mut().expect("a transaction is open");
         if request.command.switches {
             let database = queue.switched_to.get_or_insert(session.database());
-            match (request.command.name == "select").then(|| databases::to_select(session, &request.words[1]))
-            {
+            let to_select = || databases::to_select(&request.words[1], session.is_in_cluster());
+            match (request.command.name == "select").then(to_select) {
                 Some(Ok(selected)) => *database = selected,
                 // The commands behind it were meant for another database.
                 Some(Err(error)) if parse_integer(&request.words[1]) > Some(0) => {

@@ -119,6 +119,10 @@ impl Session {
             && self.tracking.is_none()
     }
 
+    pub fn is_in_cluster(&self) -> bool {
+        self.shared().cluster.is_some()
+    }
+
     pub fn database(&self) -> Database {
         self.database
     }

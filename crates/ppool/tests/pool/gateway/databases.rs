@@ -77,6 +77,42 @@ fn a_cluster_has_only_database_0() {
         .expect("SELECT 0 => +OK \n SELECT 1 => -ERR SELECT is not allowed in cluster mode");
 }
 
+#[test]
+fn no_key_leaves_database_0_of_a_cluster() {
+    let (mut pool, [address]) = patient_pool(&["--cluster"]);
+    let mut wire = Wire::connect(&address);
+    wire.expect(
+        "SET seat ann => +OK
+        MOVE seat 1 => -ERR MOVE is not allowed in cluster mode
+        COPY seat seat DB 1 => -ERR Copying to another database is not allowed in cluster mode
+        COPY seat {seat}2 DB 0 => :1
+        MULTI => +OK
+        DEL {seat}2 => +QUEUED
+        MOVE seat 1 => -ERR MOVE is not allowed in cluster mode
+        EXEC => -EXECABORT...",
+    );
+    let mut run = |words: &[&str]| {
+        wire.send(&encode(words)).unwrap();
+        wire.reply()
+    };
+    let calls = ["'MOVE', 'seat', 1", "'COPY', 'seat', 'seat', 'DB', 1", "'SELECT', 1"];
+    for (call, lane) in calls.into_iter().flat_map(|call| [(call, ""), (call, SLOWLY)]) {
+        let script = format!("{lane} redis.call({call}) return redis.call('SET', 'seat', 'bob')");
+        let library = format!("#!lua name=seats\nredis.register_function('leave', function() {script} end)");
+        assert_eq!(run(&["FUNCTION", "LOAD", "REPLACE", &library]), "$5 seats");
+        for words in [["EVAL", &script, "1", "seat"], ["FCALL", "leave", "1", "seat"]] {
+            let alone = run(&words);
+            assert_eq!([run(&["MULTI"]), run(&words)], ["+OK", "+QUEUED"]);
+            for reply in [alone, run(&["EXEC"])] {
+                assert!(reply.contains("not allowed in cluster mode"), "{words:?} gave {reply}");
+            }
+        }
+    }
+    assert_eq!(run(&["EVAL", "return redis.call('SELECT', 0)", "0"]), "+OK");
+    Wire::connect(&spawn_gateway(&mut pool, &["--patient", "--timeout-ms", "60000"]))
+        .expect("MGET seat {seat}2 => *2 $3 ann $3 ann \n SELECT 1 => +OK \n DBSIZE => :0");
+}
+
 /// Names that are spelt as the keys of another database, and of the users.
 fn lookalikes() -> [Vec<u8>; 2] {
     [Database::new(1).unwrap().key(b"seat").into(), Database::setting("users").into()]
