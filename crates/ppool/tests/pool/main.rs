@@ -25,6 +25,7 @@ mod growth;
 mod health;
 mod histories;
 mod init;
+mod known_issues;
 mod leases;
 mod library;
 mod limits;
