@@ -147,6 +147,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Earlier runs at scale](earlier-scale.md)
 - [What the fixes since a151d91d cost: earlier runs](what-the-fixes-of-format-6-cost.md)
+- [What the fixes of lost writes and wrong answers cost](what-the-fixes-of-lost-writes-cost.md)
 - [Two billion keys](two-billion-keys.md)
 - [What earlier test runs showed](earlier-test-runs.md)
 - [What the search found in format 3](search-on-format-3.md)
