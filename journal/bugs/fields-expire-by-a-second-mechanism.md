@@ -20,3 +20,13 @@ The first sweeps showed one more fault. When the reserve that a removal may use 
 
 **Tests.** The simulator's `gateway::fields` and `scenarios::fields`, which catch five planted bugs, and `a_few_fields_among_many_that_have_lapsed_are_listed_for_little`.
 `a_script_that_only_reads_stores_that_a_field_has_lapsed` took a `WATCH` that failed for nothing as its sign that the lapse was stored. It now reads the key's version, and also tries a script that fails.
+
+## What the fix broke
+
+An independent test of the fix found two things.
+
+**Draws were refused just after fields had lapsed.** With 300 lapsed among 20,000, a script of 100 `HRANDFIELD`s "needed more than 64 MiB", and passed once the sweep had run. Each draw listed all living fields, or with up to 256 lapsed removed those from a copy of the root, and the next draw did it all again.
+A draw now picks among the stored fields, drops the lapsed, and doubles its tries if too few are left. It lists the living only when the tries would outnumber them, and uses the copy only to draw more than 256. The tries grow with the share that has lapsed, so a draw is dearest when about the square root of the stored fields still live.
+`a_draw_costs_little_while_lapsed_fields_are_stored` shows it: the meter charged 760 KB a draw with 200 lapsed, and now under 32 KiB. `each_living_field_is_drawn_as_often_as_any_other` guards the odds.
+
+**A sweep fails a `WATCH` of an absent key in the hash's bucket.** It keeps the hash's witness, but an absent key's is the bucket's last change. That is so for any write, and stays. The manual had said that `WATCH` sees no sweep, and is corrected.

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use tree::Pair;
 
-use self::deadlines::Timing;
 pub(crate) use self::deadlines::rescue;
+use self::deadlines::{REMOVALS_MAX, Timing};
 use crate::collection::{Collection, STEP_COST, Type};
 use crate::error::{Error, Result};
 use crate::flat::{self, Named, pair_bytes, pairs_in};
@@ -143,21 +143,18 @@ impl<'a> Hash<'a> {
 
     /// Fields chosen by chance, each as likely as any other. Without `values`, those are left empty.
     pub fn sample(&self, draw: Draw, values: bool) -> Result<Vec<Pair>> {
-        if self.has_ranks() {
+        // To remove the lapsed fields from a copy pays only for a draw that is larger than that work.
+        if self.has_ranks() || draw.count <= REMOVALS_MAX {
             return self.sample_as_stored(draw, values);
         }
         self.with_ranks(|collection| Hash::open(collection, &[])?.sample_as_stored(draw, values))
     }
 
     fn sample_as_stored(&self, draw: Draw, values: bool) -> Result<Vec<Pair>> {
-        let living;
         let all = match self.flat_for(0)? {
             Some(flat) => Vec::from_iter(pairs_in(flat)),
             None if self.has_ranks() => return self.collection.draw_members(0..self.stored(), draw, values),
-            None => {
-                living = self.pairs_at(0..u64::MAX, values)?;
-                living.iter().map(|(field, value)| (&field[..], &value[..])).collect()
-            }
+            None => return self.pairs_of(self.draw_living(draw)?, values),
         };
         let drawn = draw.indexes(all.len() as u64, &self.collection)?.into_iter().map(|index| all[index]);
         drawn

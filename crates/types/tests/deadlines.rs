@@ -61,7 +61,8 @@ fn no_call_sees_a_field_that_has_lapsed() -> Result<()> {
         assert!(model.values().flatten().all(|&ms| next_ms.is_some_and(|next_ms| next_ms <= ms)));
         change(&mut hash, &mut model, &fields, dice.random_range(0..8), now_ms + dice.random_range(1..4))?;
 
-        rounds_with_leftovers += u32::from(!hash.has_ranks());
+        // A copy without the leftovers has ranks, unless there are more than one call removes.
+        rounds_with_leftovers += u32::from(!hash.with_ranks(|copy| Ok(Hash::open(copy, &[])?.has_ranks()))?);
         assert_eq!(hash.count()?, model.len() as u64);
         assert!(BTreeSet::from_iter(&hash.fields()?).into_iter().eq(model.keys()));
         assert_eq!(hash.scan(0, 5000)?.items.len(), model.len());
@@ -106,6 +107,61 @@ fn a_few_fields_among_many_that_have_lapsed_are_listed_for_little() -> Result<()
             alive.map(|([field, value], _)| (field.clone().into(), value.clone().into())),
         );
         assert_eq!((listed.len(), BTreeSet::from_iter(listed)), (expected.len(), expected));
+    }
+    Ok(())
+}
+
+/// A hash whose fields are numbers, and their own values. All but the first `living` have lapsed.
+fn with_leftovers(living: usize, lapsed: usize) -> Result<Root> {
+    let deadline_ms = |number| if number < living { (number % 2 == 0).then_some(20) } else { Some(10) };
+    let fields = (0..living + lapsed).map(|it| ([it.to_string(), it.to_string()], deadline_ms(it)));
+    let mut root = Root::new(CollectionId(1));
+    let mut hash = Hash::open(Collection::in_memory(&mut root), &[])?;
+    hash.fill(&Vec::from_iter(fields))?;
+    hash.lapse(10)?;
+    Ok(root)
+}
+
+#[test]
+fn a_draw_costs_little_while_lapsed_fields_are_stored() -> Result<()> {
+    const DRAWS: u64 = 100;
+    for (living, lapsed) in [(20_000, 200), (20_000, 300), (10_000, 10_000), (3, 200), (1, 20_000)] {
+        let root = with_leftovers(living, lapsed)?;
+        let (nodes, spent) = (std::collections::HashMap::new(), std::cell::Cell::new(0));
+        let meter = |bytes| {
+            spent.update(|sum| sum + bytes);
+            true
+        };
+        let hash = Hash::open(Collection::reading(&root, &nodes, &meter), &[])?;
+        for seed in 0..DRAWS {
+            assert_eq!(hash.sample(Draw { count: 1, repeats: true, seed }, true)?.len(), 1);
+        }
+        let each = spent.get() / DRAWS as usize;
+        assert!(each < 32 << 10, "{each} bytes a draw, with {living} living and {lapsed} lapsed");
+    }
+    Ok(())
+}
+
+#[test]
+fn each_living_field_is_drawn_as_often_as_any_other() -> Result<()> {
+    const LIVING: usize = 40;
+    const TIMES: usize = 400;
+    for (lapsed, count) in [(3, 1), (40, 1), (40, 8), (300, 2), (300, 40), (3, 400), (300, 400)] {
+        let mut root = with_leftovers(LIVING, lapsed)?;
+        let hash = Hash::open(Collection::in_memory(&mut root), &[])?;
+        for repeats in [false, true] {
+            let (expected, mut times) = (if repeats { count } else { count.min(LIVING) }, [0; LIVING]);
+            for seed in 0..(LIVING * TIMES / expected) as u64 {
+                let drawn = hash.sample(Draw { count: count as u64, repeats, seed }, true)?;
+                assert_eq!(drawn.len(), expected);
+                assert!(repeats || BTreeSet::from_iter(&drawn).len() == expected);
+                for (field, value) in drawn {
+                    assert_eq!(field, value);
+                    times[String::from_utf8(field).unwrap().parse::<usize>().unwrap()] += 1;
+                }
+            }
+            assert!(times.iter().all(|&it| TIMES.abs_diff(it) < TIMES / 4), "{lapsed}, {count}: {times:?}");
+        }
     }
     Ok(())
 }

@@ -1,14 +1,16 @@
-//! How a hash lists its fields while lapsed ones are still in its tree. That must not cost much more than the living do.
+//! How a hash lists and draws its fields while lapsed ones are still in its tree. That must not cost much more than the living do.
 
 use std::ops::Range;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tree::{Pair, gather};
 
 use super::Hash;
 use super::deadlines::{BY_FIELD, REMOVALS_MAX};
 use crate::collection::{Collection, Key, PASS_COST, SELECT_COST, STEP_COST};
 use crate::error::{Error, Result};
-use crate::members::{self, PREFIX_BYTES};
+use crate::members::{self, Draw, PREFIX_BYTES};
 
 /// A span is read whole if it has at most so many fields for each without a deadline. To halve it would cost more.
 const FIELDS_PER_FIND_MAX: u64 = (SELECT_COST / PASS_COST) as u64;
@@ -41,10 +43,39 @@ impl Hash<'_> {
 
     /// The fields that have not lapsed, in the order of the tree. Without `values`, those are left empty.
     pub(super) fn living_pairs(&self, values: bool) -> Result<Vec<Pair>> {
+        let mut fields = self.living_fields()?;
+        fields.sort_by_cached_key(|field| members::key_of(field));
+        self.pairs_of(fields, values)
+    }
+
+    /// Draws among all stored fields and drops the lapsed, unless that would take more tries than there are living ones.
+    pub(super) fn draw_living(&self, draw: Draw) -> Result<Vec<Vec<u8>>> {
+        let (stored, living) = (self.stored(), self.count()?);
+        // An eighth more than it takes on average, so that a large draw seldom falls short.
+        let mut tries =
+            draw.count.saturating_add(draw.count / 8).saturating_mul(stored).div_ceil(living.max(1));
+        let mut dice = SmallRng::seed_from_u64(draw.seed);
+        while tries < living {
+            let wider = Draw { count: tries, seed: dice.random(), ..draw };
+            let drawn = self.living(self.collection.draw_members(0..stored, wider, false)?, |it| &it.0)?;
+            if drawn.len() as u64 >= draw.count {
+                return Ok(drawn.into_iter().take(draw.count as usize).map(|(field, _)| field).collect());
+            }
+            tries = tries.saturating_mul(2);
+        }
+        let all = self.living_fields()?;
+        draw.indexes(all.len() as u64, &self.collection)?.into_iter().map(|at| self.copy(&all[at])).collect()
+    }
+
+    fn living_fields(&self) -> Result<Vec<Vec<u8>>> {
         let timed = self.by_deadline(self.timing.lapsed..self.timing.timed)?;
         let mut fields = self.untimed_fields()?;
         fields.extend(timed.into_iter().map(|(_, field)| field));
-        fields.sort_by_cached_key(|field| members::key_of(field));
+        Ok(fields)
+    }
+
+    /// These fields, which must be in the tree, with their values. Without `values`, those are left empty.
+    pub(super) fn pairs_of(&self, fields: Vec<Vec<u8>>, values: bool) -> Result<Vec<Pair>> {
         let values = match values {
             true => self.collection.read_members(&fields, |value| self.copy(value))?,
             false => vec![Some(Vec::new()); fields.len()],
