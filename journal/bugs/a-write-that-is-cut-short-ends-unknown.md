@@ -15,5 +15,6 @@ Nor to make it leave 0.2 s sooner. That halved the unknown writes on a slow simu
 **What is left.** The same 56 scripts are now all done. But a write that leaves late, and needs over 0.25 s more, still ends unknown: 4 of 16 did at 64 to 76 ms each way, on a busy machine.
 One that cannot leave in time is refused. `CLIENT PATIENT ON` gives both their whole timeout.
 
-**Tests.** `a_write_that_is_cut_short_is_done_if_it_has_left_and_refused_if_not` stalls the boxes. A first version slowed the simulated network to 58 ms, where writes end unknown with their whole timeout too.
+**Tests.** No test of the project shows the gain, only the finder's script. Two were tried in the simulator, and both also failed with the fix.
+One slowed the network to 58 ms, where writes end unknown with their whole timeout too. The other stalled all boxes for 650 ms just after the swap, and 2 of 12 pools still ended unknown.
 `a_write_that_is_followed_up_ends_before_a_client_that_times_each_read_gives_up` guards the other side.

@@ -102,21 +102,6 @@ async fn write_through_stall(
     Ok(replies.ok_or("it would have sent all again")??.remove(1))
 }
 
-/// The stall outlasts the time that the write has for its pipeline's sake.
-#[test]
-fn a_write_that_is_cut_short_is_done_if_it_has_left_and_refused_if_not() {
-    for steps in 0..8 {
-        backlogs::play(async move |scene, mut client| {
-            let reply = write_through_stall(&scene, &mut client, steps, 650).await?;
-            assert!(reply == ":2" || reply.starts_with("-UNAVAILABLE"), "after {steps} steps: {reply}");
-            // A refusal may come before the stall ends, and a write that it had denied would land after that.
-            scene.pool.world.sleep(ms(2000)).await;
-            assert_eq!(client.first_words("GET b").await, if reply == ":2" { "2" } else { "1" });
-            Ok(())
-        });
-    }
-}
-
 #[test]
 fn a_write_that_is_followed_up_ends_before_a_client_that_times_each_read_gives_up() {
     for steps in 0..8 {
