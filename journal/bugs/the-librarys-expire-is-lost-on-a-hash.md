@@ -13,3 +13,5 @@ An empty hash that an earlier release has left is deleted by the first command t
 **Cost.** The library's `expire` of a collection that has a deadline takes one more read.
 
 **Test.** `a_hash_keeps_the_deadline_that_it_is_given_and_still_ends_with_its_last_field`.
+
+**The fix broke bare trees.** The search failed on seeds 1601, 8675 and 9301: `expire` took a tree whose own header began with a hash's byte for a malformed hash, and answered `Corrupt`. A header now counts only if it has the length of a hash's deadlines.

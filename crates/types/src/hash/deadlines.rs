@@ -110,9 +110,9 @@ impl Hash<'_> {
         self.timing.timed > 0
     }
 
-    /// The same for a root of any type.
+    /// The same for a root of any type, or of none: a program may keep a bare tree, with a header of its own.
     pub fn are_deadlines_in(root: &Root) -> bool {
-        Type::of(root) == Some(Type::Hash) && root.header().len() > 1
+        Type::of(root) == Some(Type::Hash) && root.header().len() == 1 + size_of::<Timing>()
     }
 
     fn stored_deadlines<'f>(
