@@ -7,8 +7,8 @@
 //! `nc -N` does. But a client may also be waiting for its very first replies, and only the time shows that. So those
 //! commands run on only if the close comes together with them, or is a half-close that ends a long stream.
 //!
-//! Such a stream may be that of a client which always has some commands under way, and a socket shows nothing more until a
-//! reply is reset. So it goes on only for as long as nothing holds it up, be it a pause of the gateway or a slow pool.
+//! Neither proves that the client still wants its writes: it may have been cancelled at once, or always have some commands
+//! under way. So they go on only for as long as nothing holds them up, be it a pause of the gateway or a slow pool.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use fabric::Time;
 /// A client that sends all that it has and closes takes no longer for that.
 pub const CLOSE_DELAY_MAX: Duration = Duration::from_millis(50);
 
-/// How long a stream that has ended may stand still. A call that meets a failed box needs less.
+/// How long the commands of a client that has closed may stand still. A call that meets a failed box needs less.
 const STANDSTILL_MAX: Duration = Duration::from_millis(250);
 
 /// What a socket shows of its client's close. Where the time is not known, this has the latest that it may be.
@@ -58,7 +58,7 @@ pub struct Wait {
     in_lobby: Range<Time>,
     /// After a close before this, its writes are too old however it has parted.
     held_up_until: Time,
-    /// The same, if that close has ended a stream.
+    /// The same, unless it has asked for no replies.
     stood_still_until: Time,
     /// When its commands last got on.
     advanced_at: Time,
@@ -107,7 +107,7 @@ impl Wait {
         self.advanced_at = now;
     }
 
-    /// Ends a stream's writes for good, if they have stood still for too long since a close, which may not have been seen yet.
+    /// Ends its writes for good, if they have stood still for too long since a close, which may not have been seen yet.
     pub fn note_time(&mut self, now: Time) {
         if now >= self.advanced_at + STANDSTILL_MAX {
             self.stood_still_until = self.stood_still_until.max(now - STANDSTILL_MAX);
@@ -164,9 +164,8 @@ impl Wait {
     }
 
     pub fn forbids_writes(&self) -> bool {
-        let Some((parting, at)) = self.parting else { return false };
-        let has_stood_still =
-            parting == Parting::EndOfStream && at < self.stood_still_until && !self.is_muted;
+        let Some((_, at)) = self.parting else { return false };
+        let has_stood_still = at < self.stood_still_until && !self.is_muted;
         self.has_given_up() || has_stood_still || at < self.held_up_until
     }
 }
@@ -252,6 +251,20 @@ mod tests {
         assert!(!wait.forbids_writes());
         [5300, 5301].into_iter().for_each(|at_ms| wait.note_reply(ms(at_ms)));
         assert!(wait.forbids_writes());
+    }
+
+    #[test]
+    fn first_writes_that_stand_still_after_a_quick_close_end_unless_the_client_takes_no_replies() {
+        for is_muted in [false, true] {
+            let mut wait = waiting();
+            wait.note_muting(is_muted);
+            wait.note_advance(ms(1000));
+            wait.note_close(half_close(1020, 20), NO_STALL);
+            wait.note_advance(ms(1200));
+            assert!(!wait.forbids_writes());
+            wait.note_time(ms(1600));
+            assert_eq!(wait.forbids_writes(), !is_muted);
+        }
     }
 
     #[test]

@@ -176,7 +176,11 @@ fn no_write_that_was_given_up_halfway_replaces_a_newer_one() {
 fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
     let stalls: [fn(&Pool, &Rc<Process>); 2] =
         [pause, |pool, thread| pool.network.cut(Some(thread.clone()), None, pool.world.now() + HOLD_UP / 2)];
-    for (threads, was_streaming) in [(1, false), (1, true), (3, false), (3, true)] {
+    // Before its write, the connection has sent nothing, a greeting or a stream.
+    let pasts = [(false, false), (true, false), (false, true)];
+    for (threads, (has_greeted, was_streaming)) in
+        [1, 3].into_iter().flat_map(|it| pasts.map(|past| (it, past)))
+    {
         play_on_seeds(1, threads, async move |scene: Scene| {
             let world = &scene.pool.world;
             scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
@@ -190,7 +194,7 @@ fn no_write_leaves_after_a_stall_for_a_client_that_closed_just_before_it() {
                     for _ in 0..59 {
                         client.reply().await.unwrap();
                     }
-                } else {
+                } else if has_greeted {
                     client.pipeline(&["PING".into()]).await;
                 }
                 client.send(&format!("{write}\r\n")).await?;
@@ -241,7 +245,8 @@ fn a_client_that_has_ever_waited_gives_up_by_closing_however_soon() {
     }
 }
 
-/// One sends all that it has and closes. The other has waited before, and closes late, but wants no replies.
+/// One sends all that it has and closes. It looks like a first write that was given up, so its stall must be short.
+/// The other has waited before, and closes late, but wants no replies.
 #[test]
 fn a_client_that_does_not_wait_has_its_commands_run_after_a_stall_too() {
     play(1, async |scene: Scene| {
@@ -261,7 +266,7 @@ fn a_client_that_does_not_wait_has_its_commands_run_after_a_stall_too() {
                 client.send(&writes).await?;
                 client.0.shutdown().await.unwrap();
                 world.sleep(ms(1)).await;
-                pause(&scene.pool, &scene.first_gateway()[0]);
+                scene.first_gateway()[0].pause_until(world.now() + ms(200));
             }
             world.sleep(HOLD_UP * 2).await;
             assert_eq!(scene.ask_other_gateway(format!("GET {key}")).await, "5", "{key}");

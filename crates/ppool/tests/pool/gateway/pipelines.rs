@@ -128,7 +128,7 @@ fn a_pipeline_runs_to_its_end_though_its_client_has_left_before_the_first_write(
     // It has never waited for a reply, so its close is no giving up.
     let mut leaver = gateway.connect();
     leaver.send(&"INCR a\r\nINCR b\r\n".repeat(150)).unwrap();
-    leaver.0.get_mut().close_side();
+    drop(leaver);
     ["box0", "box1", "box2"].iter().for_each(|name| pool.thaw(name));
     testkit::eventually("all are applied", || wire.call("GET b") == "$3 150");
 }
