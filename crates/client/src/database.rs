@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 /// Drawn at random, but for a first byte that no UTF-8 has.
 const MARK: &[u8; 8] = b"\xff\x9c\xe1\x8d\xb7\xc4\x95\xda";
 const SETTINGS: u8 = 0xff;
+/// The start of the names of those settings that are parcels.
+const PARCELS: &str = "replies:";
 
 /// One of the databases that a gateway's clients choose with `SELECT`.
 ///
@@ -72,6 +74,18 @@ impl Database {
     #[doc(hidden)]
     pub fn setting(name: &str) -> Bytes {
         [MARK, &[SETTINGS][..], name.as_bytes()].concat().into()
+    }
+
+    /// The key of a parcel of replies that a gateway has parked in the pool.
+    #[doc(hidden)]
+    pub fn parcel(id: [u64; 2]) -> Bytes {
+        Database::setting(&format!("{PARCELS}{:016x}{:016x}", id[0], id[1]))
+    }
+
+    /// Whether this is the key of a [parcel](Database::parcel).
+    #[doc(hidden)]
+    pub fn is_parcel(key: &[u8]) -> bool {
+        matches!(key.strip_prefix(MARK), Some([SETTINGS, name @ ..]) if name.starts_with(PARCELS.as_bytes()))
     }
 }
 

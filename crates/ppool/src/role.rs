@@ -18,12 +18,15 @@ pub enum Role<'a> {
     /// It gives a command the right to overwrite the server that has it, and so is true only there. No copy carries it, and
     /// no import removes it.
     Mark,
+    /// Replies that a gateway has parked for one of its connections. No copy carries them, and no import removes them.
+    Parcel,
 }
 
 impl Role<'_> {
     /// For a key as a pool stores it.
     pub fn of(key: &[u8]) -> Role<'_> {
         match Database::of(key) {
+            None if Database::is_parcel(key) => Role::Parcel,
             None => Role::Setting,
             Some((database, name)) if is_of_mirror(database, name) => Role::Mark,
             Some((Database::FIRST, name)) if upgrade_mark::is_mark(name) => Role::Mark,
@@ -60,4 +63,5 @@ fn only_the_names_and_databases_that_marks_use_are_marks() {
         assert!(!is_mark(database, name), "{name}");
     }
     assert_eq!(Role::of(&Database::setting("users")), Role::Setting);
+    assert_eq!(Role::of(&Database::parcel([1, 2])), Role::Parcel);
 }

@@ -39,7 +39,7 @@ impl Choice {
         match Role::of(key) {
             Role::Data(_, name) => self.globs.is_empty() || self.globs.iter().any(|glob| glob.matches(name)),
             Role::Setting => self.globs.is_empty(),
-            Role::Mark => false,
+            Role::Mark | Role::Parcel => false,
         }
     }
 

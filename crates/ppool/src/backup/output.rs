@@ -50,7 +50,7 @@ impl<'a> Output<'a> {
         match Role::of(key) {
             Role::Data(..) => true,
             Role::Setting => matches!(self, Output::Own(_)),
-            Role::Mark => false,
+            Role::Mark | Role::Parcel => false,
         }
     }
 

@@ -285,6 +285,6 @@ impl Nodes {
 fn place_of(key: &[u8]) -> Option<(Database, &[u8])> {
     match Role::of(key) {
         Role::Data(database, name) => Some((database, name)),
-        Role::Setting | Role::Mark => None,
+        Role::Setting | Role::Mark | Role::Parcel => None,
     }
 }

@@ -24,6 +24,7 @@ use crate::backup::pass::{Cutter, Hand, repeating};
 use crate::backup::rounds::{Earlier, Incomplete, Lasting, Rounds, parse_interval};
 use crate::backup::time::{Moment, parse_age};
 use crate::job::Job;
+use crate::role::Role;
 use crate::say::say;
 use crate::stop::Stop;
 
@@ -207,7 +208,10 @@ impl<'a> Keeper<'a> {
             );
             while let Some(partition) = hand.next_partition() {
                 let (mut is_first, mut own_changes) = (true, Changes::default());
-                let write = |Page { level, is_from_nothing, buckets }| {
+                let write = |Page { level, is_from_nothing, mut buckets }| {
+                    for bucket in &mut buckets {
+                        bucket.items.retain(|(key, _)| Role::of(key) != Role::Parcel);
+                    }
                     let heading = Heading { partition, level, is_from_nothing };
                     let mut draft = Draft::new(heading);
                     own_changes.add_read(heading, &buckets)?;

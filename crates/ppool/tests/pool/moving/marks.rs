@@ -80,3 +80,20 @@ fn an_import_replaces_only_the_libraries_that_it_has() {
     assert_eq!([call("release"), call("hold")], [4, 5].map(Reply::Integer));
     assert_eq!(spare.run(&["get", "seat"]).trim_end(), "free");
 }
+
+#[test]
+fn no_export_and_no_backup_has_parked_replies() {
+    const REPLY: &str = "what one client has not read yet";
+    let vault = Vault::start(&[]);
+    tell(&vault.pool, each("SET seat free"));
+    let parcel = client::Database::parcel([1, 2]);
+    crate::salvage::with_server(&vault.pool, async |server| server.put(parcel, REPLY).await.unwrap());
+    let export = vault.pool.path("export");
+    vault.pool.run(&["export", &export]);
+    vault.back_up();
+    for file in vault.files().into_iter().chain([export]) {
+        let text = String::from_utf8_lossy(&std::fs::read(&file).unwrap()).into_owned();
+        assert!(text.contains("seat") && !text.contains(REPLY), "{file}");
+    }
+    vault.assert_latest_is_equal();
+}
