@@ -16,9 +16,15 @@
 | Begin a value only if the socket takes it whole | Linux allows that on loopback, and not on an ordinary link. |
 | A temporary file | A gateway has no disk. |
 
-**Cost.** Parked replies take room in the pool, up to one turn's for each connection, and a gateway that dies leaves them for a day. An export that is made meanwhile has them too.
+**Cost.** Parked replies take room in the pool, up to one turn's for each connection, and a gateway that dies leaves them for a day.
 Whoever needs the memory waits for those puts. A client that reads on during an outage waits for its end, and one that comes back after more than a day is closed.
 
-**What is left.** While the pool is full or out, the replies stay in memory as before. And a client that takes a little each second keeps its value until it has all.
+**Two bugs of the fix,** both found by an independent test.
+
+- Only the pool's refusal bounded the parking. 20 clients that did not read a list of 8 MB took all 26 MiB of a small pool, and up to 185 of another client's 200 small `SET`s got `OOM`.
+  Now a gateway first reads one word on each box, the room that its last sweep found. It leaves out a tenth of each box, and parks up to a third of the rest. That costs a round trip each time that a connection is parked.
+- Parcels counted as settings, so exports and backups had them, with values that had been flushed since, and an import stored them. They now have a role of their own, which no copy carries: `no_export_and_no_backup_has_parked_replies`.
+
+**What is left.** While the pool is full or out, or the gateway has parked its share, the replies stay in memory as before. Gateways learn of each other's parcels only by the sweeps. A stop leaves the parcels of the clients that it cuts off to expire. And a client that takes a little each second keeps its value until it has all.
 
 Tests: those of `gateway::hoarders` in the simulator.

@@ -77,6 +77,8 @@ pub struct Shared {
     pub departed_max: usize,
     pub thread_memory: ThreadMemory,
     pub backlogs: Arc<BacklogMemory>,
+    /// The replies that its connections have parked in the pool.
+    pub parked_bytes: AtomicUsize,
     pub door: Arc<Door>,
     pub meters: Meters,
     pub activity: Activity,

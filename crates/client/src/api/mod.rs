@@ -3,6 +3,7 @@
 pub(crate) mod collection_calls;
 pub(crate) mod handle;
 pub(crate) mod outlying_get;
+mod room;
 pub(crate) mod roster;
 pub(crate) mod server;
 pub(crate) mod server_thread;

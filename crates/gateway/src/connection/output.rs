@@ -12,7 +12,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use super::parking::Parking;
+use super::parking::{self, Parking};
 use crate::resp::reply::{Listing, Protocol, Reply, in_twos, put_map_header, put_number};
 use crate::store::Access;
 use crate::worker::Worker;
@@ -157,6 +157,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
 
     /// Moves all that it holds to the [pool](super::parking), a buffer at a time. After an error it has kept the rest.
     pub async fn park(&mut self, worker: &Rc<Worker>) -> Result<(), client::Error> {
+        let limit_bytes = parking::limit_bytes(worker).await?;
         self.release();
         let unwritten = &self.buffer[std::mem::take(&mut self.start)..];
         let (probe, rest) = unwritten.split_at(unwritten.len().min(PROBE_BYTES));
@@ -165,7 +166,7 @@ impl<W: AsyncWrite + Unpin> Output<W> {
         }
         self.buffer = probe.to_vec();
         loop {
-            self.parking.store(worker).await?;
+            self.parking.store(worker, limit_bytes).await?;
             if self.queue.is_empty() {
                 self.queue.shrink_to_fit();
                 return Ok(());

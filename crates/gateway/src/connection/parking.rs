@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,13 @@ use crate::worker::Worker;
 
 /// A gateway that dies leaves its parcels behind for this long. A client that comes back later is closed.
 const LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The most that the whole gateway may have parked. The room is there for writers, so this is a third of what the pool can
+/// spare. What other gateways have parked makes that less.
+pub async fn limit_bytes(worker: &Worker) -> Result<usize, Error> {
+    let spare_bytes = worker.server().ok_or(Error::Unavailable)?.spare_bytes().await;
+    Ok((spare_bytes.ok_or(Error::Unavailable)? / 3) as usize)
+}
 
 /// The next bytes of a client's stream.
 enum Parcel {
@@ -70,18 +78,18 @@ impl Parking {
         self.parcels.push_back(Parcel::InMemory(bytes));
     }
 
-    /// Moves the parcels to the pool. After an error the rest stay in memory.
-    pub async fn store(&mut self, worker: &Rc<Worker>) -> Result<(), Error> {
+    /// Moves the parcels to the pool, within the gateway's [limit](limit_bytes). After an error the rest stay in memory.
+    pub async fn store(&mut self, worker: &Rc<Worker>, limit_bytes: usize) -> Result<(), Error> {
         let server = worker.server().ok_or(Error::Unavailable)?;
         self.worker = Some(worker.clone());
         for parcel in &mut self.parcels {
             let Parcel::InMemory(bytes) = parcel else { continue };
-            let key = Database::setting(&format!(
-                "replies:{:016x}{:016x}",
-                worker.host.random(),
-                worker.host.random()
-            ));
+            if worker.shared.parked_bytes.load(Relaxed) + bytes.len() > limit_bytes {
+                return Err(Error::Unavailable);
+            }
+            let key = Database::parcel([worker.host.random(), worker.host.random()]);
             server.put_expiring(key.clone(), bytes.clone(), Expiry::After(LIFETIME)).await?;
+            worker.shared.parked_bytes.fetch_add(bytes.len(), Relaxed);
             *parcel = Parcel::InPool { key, length: bytes.len() };
         }
         Ok(())
@@ -110,7 +118,11 @@ impl Parking {
 
     /// Drops the first parcels, and has them deleted. One that cannot be deleted now expires.
     fn discard(&mut self, count: usize) {
-        let key_of = |parcel| if let Parcel::InPool { key, .. } = parcel { Some(key) } else { None };
+        let key_of = |parcel| {
+            let Parcel::InPool { key, length } = parcel else { return None };
+            self.worker.as_ref()?.shared.parked_bytes.fetch_sub(length, Relaxed);
+            Some(key)
+        };
         let keys = Vec::from_iter(self.parcels.drain(..count).filter_map(key_of));
         if let Some(worker) = self.worker.as_ref().filter(|_| !keys.is_empty())
             && let Some(server) = worker.server()

@@ -134,6 +134,7 @@ pub fn run(
         departed_max,
         departed: 0.into(),
         pools_left: 0.into(),
+        parked_bytes: 0.into(),
         thread_memory,
         backlogs: BacklogMemory::new(thread_memory.backlogs_bytes),
         meters,

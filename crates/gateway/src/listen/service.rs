@@ -64,6 +64,7 @@ impl Service {
             departed: 0.into(),
             departed_max: 0,
             pools_left: 0.into(),
+            parked_bytes: 0.into(),
             thread_memory,
             backlogs: BacklogMemory::new(thread_memory.backlogs_bytes),
             door: Door::new(hosts.len()).into(),

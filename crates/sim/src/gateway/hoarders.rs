@@ -50,10 +50,7 @@ impl Scene {
         let (mut cursor, mut count) = (0, 0);
         loop {
             let (next, items) = server.scan_items(cursor, 100).await.unwrap();
-            count += items
-                .iter()
-                .filter(|(key, _)| key.starts_with(&client::Database::setting("replies")))
-                .count();
+            count += items.iter().filter(|(key, _)| client::Database::is_parcel(key)).count();
             if next == 0 {
                 server.close().await;
                 return count;
@@ -90,6 +87,32 @@ fn a_hoarder_that_reads_on_during_an_outage_gets_its_reply_after_that() {
         for (round, hoarder) in hoarders.iter_mut().enumerate() {
             hoarder.reply().await.unwrap();
             assert!(hoarder.reply().await.unwrap() == value_of(round), "hoarder {round} has another value");
+        }
+        Ok(())
+    });
+}
+
+/// Together they ask for more than the pool holds, and each reply fits in the gateway's memory once the last is parked.
+#[test]
+fn parked_replies_leave_most_of_the_pools_room_to_writers() {
+    let small = |recipe: &mut Recipe| {
+        with_room_for_replies(recipe);
+        recipe.region_bytes = 20 << 20;
+    };
+    play_with(small, async |scene, mut other| {
+        other.send(&encode(&["SET", "large", &value_of(0)])).await?;
+        assert_eq!(scene.replies(&mut other, 1).await?, ["+OK"]);
+        let mut hoarders = Vec::new();
+        for _ in 0..2 * HOARDERS {
+            let mut hoarder = scene.dial();
+            hoarder.send("INCR count\r\nGET large\r\n").await?;
+            hoarders.push(hoarder);
+            scene.pool.world.sleep(ms(1500)).await;
+        }
+        assert!(scene.parcels().await > 0, "all replies have fitted in memory");
+        for number in 0..1000 {
+            other.send(&encode(&["SET", &format!("k{number}"), &"v".repeat(4000)])).await?;
+            assert_eq!(scene.replies(&mut other, 1).await?, ["+OK"], "put {number}");
         }
         Ok(())
     });
