@@ -134,13 +134,14 @@ fn a_salvage_that_brings_back_the_old_name_of_a_collection_costs_the_new_one_not
         mend_what_can_be(pool).await?;
         salvage(pool, bucket).await?;
         scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
+        // It lacks no node yet.
+        require(check(pool).await?.problems.iter().any(|it| it.contains(KEY)), "the check does not name it")?;
 
         // The pruner comes by many times.
         pool.world.sleep(ms(5000)).await;
         said(grow(&server, renamed, 8).await)?;
         pool.world.sleep(ms(5000)).await;
         require(read_cold(pool, renamed).await? == 88, "a write is missing")?;
-        require(check(pool).await?.problems.iter().any(|it| it.contains(KEY)), "the check does not name it")?;
         let named = rescue(pool).await?;
         require(
             named.len() == 1 && named[0].starts_with(&format!("{KEY} Ok")),
