@@ -132,6 +132,8 @@ pub struct Node {
     pacer: OnceCell<Pacer>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
+    /// The children whose splits it goes on with, after the calls that began them.
+    pub(crate) splitting: RefCell<BTreeSet<Bucket>>,
     pub(crate) fetching_map: Cell<bool>,
     /// The addresses that it was started with.
     pub(crate) seeds: RefCell<Vec<String>>,
@@ -179,6 +181,7 @@ impl Node {
             may_veto: Cell::new(false),
             pacer: OnceCell::new(),
             vetoing: RefCell::default(),
+            splitting: RefCell::default(),
             fetching_map: Cell::new(false),
             seeds: RefCell::default(),
             asking_seeds: Cell::new(false),
