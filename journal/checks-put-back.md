@@ -21,3 +21,12 @@ A second reader agreed by the arithmetic, if the menders' leases are counted. Wh
 **Two forms of the `MGET` script showed nothing.** They held up the boxes of one key. The quick get then declined, and the command ran as a transaction. Only switching the bug on told us so.
 
 **Not done.** The audit of witnesses still excuses every even list, for it cannot tell a late box from one that is out. The fault runs send no `MGET`.
+
+## What a reading of the latest fixes suspects
+
+None of these has been run.
+
+- A salvage stops tying a bucket's roots at the first damaged tether, so it may miss an outdated root behind that, and end well.
+- The expiry of a renamed collection's old name, brought back by a salvage, may free the nodes of the new one.
+- After a refused `SELECT 1`, an `EXEC` with `SELECT 0` that answers nil lifts the hold on later commands.
+- A sent write is followed up for 0.25 s, which leaves Ruby's clients 150 ms before they send a pipeline again.

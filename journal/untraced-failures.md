@@ -13,6 +13,9 @@ These failures have no such test, and none is known to be a wrong answer.
 | The random search said "a server uses an array that has been freed". | while witnesses were built; no seed was kept | Not traced, and not seen since. |
 | Four of five fault runs refused calls, also in a round with no fault. | with four times more work than cores | Load has not been told from a fault of the witnesses. |
 | `large_values_are_fetched_a_few_at_a_time` had a bystander's `STRLEN` refused. | in two of three runs with three test programs on the same cores, and never at CI's share | It waits behind 900 large reads, for 30 s. |
+| `no_write_lands_that_was_given_up_while_the_boxes_were_slow` found a key deleted. | once, at a load of 100, and not in eight more runs | Not traced. A guess: a child that another test was starting still held the socket, so the close came late. |
+| `a_box_is_added_and_drained_amid_other_faults` had 56 calls refused and 5 unknown beside a dead box. | once, in CI at `33d6d2d8`, beside builds, at a load of 116 | Its slowest call took 1.9 s. Not traced further. |
+| `a_put_that_stands_back…` does not set its scene on seed 16, and `parked_replies_leave_most_of_the_pools_room…` fills a bucket on seed 10. | with `SEEDS=40` and `SEEDS=12` | Not traced. Both pass on the seeds that they run. |
 | Two sound replicas did not serve. | seed 140,049,048 at `2e3d8329` | Not traced. It waited for `trust-disk` beside a hung disk. |
 
 Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `HDEL`.

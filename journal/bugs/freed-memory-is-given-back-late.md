@@ -31,4 +31,4 @@ Our first guess was a request that is not charged, but what was in use matched t
 
 **Fix.** That reply is made page by page as it is sent, like a long range. It is charged as before. Five runs then peaked at 62 to 70 MiB.
 
-**What is left.** Other replies with many short arrays are undercharged in the same way.
+**What is left.** Other replies with many short arrays are undercharged in the same way. That flood no longer shows that a transaction's replies are charged at all, so the test has one of `COMMAND LIST` too.

@@ -101,7 +101,8 @@ fn small_requests_with_large_replies_that_nobody_reads() {
     let mut scene = Scene::start();
     let same_key_many_times = format!("MGET{}\r\n", " big".repeat(30));
     let descriptions = format!("MULTI\r\n{}EXEC\r\n", "COMMAND\r\n".repeat(1024));
-    for attack in [same_key_many_times, descriptions, "GET big\r\n".repeat(1000)] {
+    let names = format!("MULTI\r\n{}EXEC\r\n", "COMMAND LIST\r\n".repeat(1024));
+    for attack in [same_key_many_times, descriptions, names, "GET big\r\n".repeat(1000)] {
         let mut wires = Vec::from_iter((0..64).map(|_| Wire::connect(&scene.address)));
         wires.iter_mut().for_each(|wire| wire.send(&attack).unwrap());
         wires.iter().for_each(wait_for_any_answer);
