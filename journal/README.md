@@ -128,6 +128,7 @@ Each entry records one decision: the problem, the options with their figures, th
 ## Testing
 
 - [The last long runs](last-runs.md)
+- [Runs of CI](runs-of-ci.md)
 - [Failures that nobody has traced](untraced-failures.md)
 - [A model that does not follow its steps](model.md)
 - [Dice for each link, node and fault](dice.md)
