@@ -21,6 +21,7 @@ const LOAD: &str = "Load";
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("elsewhere").args(["pool", "redis", "etcd"]))]
+#[command(group = clap::ArgGroup::new("start").args(["start_at", "on_cue"]))]
 pub struct Args {
     /// The workload file; see workloads/
     pub workload: PathBuf,
@@ -136,11 +137,15 @@ pub struct Args {
     pub tick_us: u32,
     /// Run the Ith of N shares of the servers and the preload, I from 0. Each process checks staleness only
     /// among its own writes, and counters only from below
-    #[arg(long, value_name = "I/N", requires_all = ["start_at", "elsewhere"], conflicts_with = "goodput", help_heading = LOAD)]
+    #[arg(long, value_name = "I/N", requires_all = ["start", "elsewhere"], conflicts_with = "goodput", help_heading = LOAD)]
     pub part: Option<Part>,
     /// Begin the first phase at this time. The same for all parts, and after all have preloaded
     #[arg(long, value_name = "UNIX_S", help_heading = LOAD)]
     pub start_at: Option<u32>,
+    /// Print `ready` after the preload, and then read from standard input when to begin, in Unix milliseconds.
+    /// RUN is a number that all parts share, and that no earlier run on this store had
+    #[arg(long, value_name = "RUN", help_heading = LOAD)]
+    pub on_cue: Option<u64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -147,6 +147,24 @@ fn runs_on_one_pool_through_the_library_and_then_through_its_gateway() {
     report(&mut bench.command(&["--pool", &pool.path("pool.toml")]));
     refuses(&mut bench.command(&["--pool", &pool.path("pool.toml"), "--ceiling"]), "already holds data");
     report(&mut bench.command(&["--redis", &pool.node("gateway0").addr, "--among-keys"]));
+}
+
+#[test]
+fn on_cue_a_run_preloads_and_then_waits_for_its_time() {
+    let (bench, pool) = (Bench::new(), Pool::start(&[]));
+    let flags = ["--pool", &pool.path("pool.toml"), "--among-keys", "--part=0/2", "--on-cue=1"];
+    let mut command = bench.command(&flags);
+    let mut load = Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(load.0.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "ready");
+    assert_eq!(pool.check()["keys"], 200, "its half of the preload, and nothing more");
+
+    let begin = SystemTime::now() + Duration::from_secs(5);
+    writeln!(load.0.stdin.take().unwrap(), "{}", begin.duration_since(UNIX_EPOCH).unwrap().as_millis())
+        .unwrap();
+    let report: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+    assert!(SystemTime::now() > begin && report["wrong"] == 0, "{report}");
+    refuses(bench.command(&flags).stdin(Stdio::null()), "needs a line on standard input");
 }
 
 #[test]
