@@ -104,6 +104,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Which mechanisms pay for themselves](mechanisms-that-pay.md)
 - [Where the time goes, with 400 servers and 24 boxes](where-the-time-goes.md)
 - [Four hundred servers, with posts](four-hundred-servers.md)
+- [The sale at full size](the-sale-at-full-size.md)
 - [Measuring 400 servers on one machine](measuring.md)
 
 ## Boxes and their links
