@@ -14,7 +14,7 @@ use fabric::card::Request;
 use fabric::wire::{self, Refusal};
 use fabric::{ClockId, ConnectError, Greeting, Host, Link, LocalFuture, Port, Time};
 
-use super::{Access, Dice, ModelBox, Observer, Process, World};
+use super::{Access, Dice, ModelBox, Observer, Process, Wire, World};
 
 pub const CONNECT_LIMIT: Duration = Duration::from_millis(40);
 
@@ -90,6 +90,8 @@ pub struct Network {
     stall: RefCell<Option<(Rc<Process>, Time)>>,
     /// By the name of a process, how much longer its frames take each way.
     pub distances: RefCell<BTreeMap<String, Duration>>,
+    /// By the name of a process, its link, if that has a bounded rate.
+    pub wires: RefCell<BTreeMap<String, Wire>>,
     connections: RefCell<Vec<Weak<Connection>>>,
     observers: RefCell<Vec<Rc<dyn Observer>>>,
     pub frames: Cell<u64>,
@@ -123,9 +125,14 @@ impl Pipe {
             due += dice.any_scale(weather.lag);
         }
         // A greeting is spared, for the limit on it is far shorter here than on a real network.
-        if frame.as_ref().is_some_and(|it| !it.is_empty()) {
+        if let Some(frame) = frame.as_ref().filter(|it| !it.is_empty()) {
             let distances = network.distances.borrow();
             due += [&self.from, &self.to].iter().filter_map(|it| distances.get(&it.name)).sum::<Duration>();
+            let wires = network.wires.borrow();
+            let (from, to) = (wires.get(&self.from.name), wires.get(&self.to.name));
+            for lane in from.map(|it| &it.outward).into_iter().chain(to.map(|it| &it.inward)) {
+                due += lane.carry(world.now(), frame);
+            }
         }
         self.queue.borrow_mut().push_back((due, frame));
         if let Some(receiver) = self.idle_receiver.take() {
@@ -192,6 +199,7 @@ impl Network {
             reply_bytes,
             counts: RefCell::default(),
             distances: RefCell::default(),
+            wires: RefCell::default(),
             delay: RefCell::default(),
         })
     }
@@ -406,6 +414,10 @@ async fn drive(end: End, port: Port, target: Rc<ModelBox>, greeting: Greeting) {
         while let Poll::Ready(open) = port.poll_ready(context) {
             if open.is_err() {
                 return Poll::Ready(());
+            }
+            // Where packets cost nothing, frames leave at any time, which tries more orders.
+            if !network.wires.borrow().is_empty() && port.is_gathering(usize::MAX) {
+                break;
             }
             if dice.one_in(2) {
                 context.waker().wake_by_ref();
