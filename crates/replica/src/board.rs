@@ -10,6 +10,11 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use layout::{Epoch, Map, Notice, SERVER_SLOTS_START, Scratch, Shown};
 use serde::de::DeserializeOwned;
 
+use crate::context::{STEP_ROUND_TRIPS, Timing};
+
+/// However slow a box is, the dead hold up grace on it for no more than this many times the usual.
+const GRACE_STRETCH_MAX: f64 = 4.0;
+
 /// One slot of a lease table. A key of zero is a free slot.
 #[derive(Clone, Copy, Debug)]
 pub struct Holder {
@@ -255,27 +260,55 @@ pub async fn raise_epoch(link: &Link) -> Result<Epoch, Broken> {
 
 /// When this returns, every step that was using the box when it was called has ended, or can no longer
 /// reach the box. `patience` decides only how many healthy servers must claim again.
+///
+/// Behind a queue steps take longer, and so it waits longer. To revoke all leases then would put their writes in doubt, and
+/// make the queue longer still.
 pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration) -> Result<(), Broken> {
+    let longer_from = Timing::default().step_limit / STEP_ROUND_TRIPS;
+    let stretch =
+        |round_trip: Duration| round_trip.div_duration_f64(longer_from).clamp(1.0, GRACE_STRETCH_MAX);
+    grace_for(host, link, |round_trip| patience.mul_f64(stretch(round_trip))).await
+}
+
+/// The same, for a caller that cannot wait for longer than its `patience`.
+pub async fn hasty_grace(host: &(dyn Host + 'static), link: &Link, patience: Duration) -> Result<(), Broken> {
+    grace_for(host, link, |_| patience).await
+}
+
+/// `patience` is given the mean round trip so far.
+async fn grace_for(
+    host: &(dyn Host + 'static),
+    link: &Link,
+    patience: impl Fn(Duration) -> Duration,
+) -> Result<(), Broken> {
     let epoch = raise_epoch(link).await?;
     let began = host.now();
-    let mut awaited: Option<Vec<Pass>> = None;
+    let (mut looks, mut round_trips) = (0, Duration::ZERO);
+    // Whoever claims a slot later begins with this epoch, though it takes a moment to say so.
+    let mut late = holders(link).await?.split_off(SERVER_SLOTS_START as usize);
     loop {
-        let mut late = holders(link).await?.split_off(SERVER_SLOTS_START as usize);
         late.retain(|holder| holder.pass.key != 0 && holder.acknowledged < epoch);
-        // Whoever claims a slot later begins with this epoch, though it takes a moment to say so.
-        let awaited = awaited.get_or_insert_with(|| late.iter().map(|it| it.pass).collect());
-        late.retain(|holder| {
-            awaited
-                .binary_search_by_key(&holder.pass.slot, |it| it.slot)
-                .is_ok_and(|nth| awaited[nth] == holder.pass)
-        });
         let waited = host.now() - began;
-        if late.is_empty() || waited >= patience {
+        (looks, round_trips) = (looks + 1, round_trips + link.last_reply().1);
+        if late.is_empty() || waited >= patience(round_trips / looks) {
             if !late.is_empty() {
                 tracing::info!(leases = late.len(), "revoking leases that did not acknowledge the epoch");
             }
             return revoke(link, late.iter().map(|holder| holder.pass)).await;
         }
         host.sleep((waited / 4).clamp(Duration::from_millis(1), Duration::from_millis(50))).await;
+        late = still_holding(link, &late).await?;
     }
+}
+
+/// Those of the `earlier` holders that have kept their slots, as they are now.
+async fn still_holding(link: &Link, earlier: &[Holder]) -> Result<Vec<Holder>, Broken> {
+    let read = |it: &Holder| link.read(lease_address(it.pass.slot), LEASE_SLOT_BYTES as usize, Flush::No);
+    let slots = try_join_all(earlier.iter().map(read)).await?;
+    let now = earlier.iter().zip(slots).filter_map(|(&Holder { pass, .. }, slot)| {
+        let mut words = layout::words(&slot);
+        let (key, acknowledged) = (words.next()?, Epoch(words.next()?));
+        (key == pass.key).then_some(Holder { pass, acknowledged })
+    });
+    Ok(now.collect())
 }

@@ -173,7 +173,7 @@ impl<'a> Notices<'a> {
         let patience = (timing.step_limit * 2).min(timing.hang_up_after / 2);
         let grace = async |post: &Post| {
             let lease = self.lease(post)?;
-            host.timeout(patience * 2, board::grace(host, &lease.link, patience)).await?.ok()
+            host.timeout(patience * 2, board::hasty_grace(host, &lease.link, patience)).await?.ok()
         };
         for (post, graced) in self.posts.iter().zip(join_all(self.posts.iter().map(grace)).await) {
             post.was_late.set(graced.is_none());

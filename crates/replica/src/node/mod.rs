@@ -27,7 +27,7 @@ use self::partners::Partners;
 use self::secured_cache::Secured;
 use self::standing::WitnessLinks;
 use crate::board::Tenant;
-use crate::context::{Context, Stats};
+use crate::context::{Context, STEP_ROUND_TRIPS, Stats};
 use crate::signal::Signal;
 
 /// One map, and the leases held under it with the epoch that each had seen. A step runs in one era, and an
@@ -306,7 +306,10 @@ impl Node {
     pub fn begin_step(&self, deadline: Time) -> Time {
         self.note_busy();
         let context = &self.context;
-        deadline.min(context.tick_at.get() + context.timing.step_limit.max(context.round_trip.get() * 32))
+        deadline.min(
+            context.tick_at.get()
+                + context.timing.step_limit.max(context.round_trip.get() * STEP_ROUND_TRIPS),
+        )
     }
 
     pub fn stats(&self) -> Stats {

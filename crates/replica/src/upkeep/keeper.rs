@@ -128,7 +128,7 @@ impl Keeper {
         let Some(pass) = board::claim_as(self.node.tenant.get(), host, &link).await? else {
             self.note_refusals(self.refusals + 1);
             // The dead keep their slots until somebody runs grace. It must end before this claim is given up.
-            board::grace(host, &link, (timing.step_limit * 2).min(timing.hang_up_after / 2)).await?;
+            board::hasty_grace(host, &link, (timing.step_limit * 2).min(timing.hang_up_after / 2)).await?;
             return Ok(None);
         };
         self.note_refusals(0);
