@@ -52,6 +52,8 @@ pub struct Lease {
     pub(crate) standing: Standing,
     /// The last read of the table of clocks that has been asked for, and the last that has been noted.
     clocks: RefCell<[Stub; 2]>,
+    /// The bytes sent since the node last [judged their spread](crate::node::pace).
+    pub(crate) sent: Cell<u64>,
     told_at: Cell<Time>,
     slow_round_trip: Cell<Duration>,
     /// The silence at the last tick.
@@ -102,6 +104,7 @@ impl Lease {
             has_swapped: Cell::new(false),
             standing: Standing::default(),
             clocks: RefCell::default(),
+            sent: Cell::default(),
             told_at: Cell::default(),
             silence: Cell::default(),
             lag: Cell::default(),
@@ -326,6 +329,7 @@ impl Lease {
         for traffic in self.links().map(Link::take_traffic) {
             stats.exchanges += traffic.exchanges;
             stats.bytes_sent += traffic.bytes_sent;
+            self.sent.update(|sent| sent + traffic.bytes_sent);
             stats.bytes_received += traffic.bytes_received;
             stats.card_verbs += traffic.card_verbs;
             stats.card_atomics += traffic.card_atomics;

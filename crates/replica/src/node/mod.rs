@@ -130,6 +130,8 @@ pub struct Node {
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
     pacer: OnceCell<Pacer>,
+    /// How many boxes it keeps busy, if it is [narrow](pace).
+    spread: Cell<Option<usize>>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     /// The children whose splits it goes on with, after the calls that began them.
@@ -180,6 +182,7 @@ impl Node {
             announced: RefCell::default(),
             may_veto: Cell::new(false),
             pacer: OnceCell::new(),
+            spread: Cell::new(None),
             vetoing: RefCell::default(),
             splitting: RefCell::default(),
             fetching_map: Cell::new(false),
@@ -230,7 +233,8 @@ impl Node {
         let boxes = era.map.members().count();
         let pace = |box_id, link: &Link| {
             let group = groups.iter().position(|group| group.contains(box_id));
-            pace::pace(link, boxes, self.pacer.get().and_then(|it| it.rounds(boxes, group)).as_ref());
+            let rounds = self.pacer.get().and_then(|it| it.rounds(boxes, group));
+            pace::pace(link, self.spread.get().unwrap_or(boxes), rounds.as_ref());
         };
         era.leases().for_each(|lease| pace(lease.box_id, &lease.link));
         // Beside a box that is out, nearly every round asks a witness-only box too.
@@ -238,6 +242,19 @@ impl Node {
             self.witnesses.links.borrow().iter().filter(|it| era.map.member(*it.0).is_none())
         {
             pace(box_id, link);
+        }
+    }
+
+    pub(crate) fn review_spread(&self) {
+        let era = self.era();
+        if self.pacer.get().is_some()
+            && era.leases().map(|it| it.sent.get()).sum::<u64>() >= pace::SAMPLE_BYTES
+        {
+            let spread = pace::narrow_spread(era.leases().map(|it| it.sent.take()));
+            let spread = spread.filter(|_| std::env::var_os("PPOOL_NEVER_NARROW").is_none());
+            if self.spread.replace(spread) != spread {
+                self.pace_links();
+            }
         }
     }
 

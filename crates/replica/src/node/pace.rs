@@ -3,6 +3,9 @@
 //! A few links send in [`Rounds`] (journal/frames-in-rounds.md). No round should wait for the slowest of many boxes, so in a
 //! large pool each **group** of boxes that hold the same keys has rounds of its own. The server then works on one group's
 //! replies while another's frames are away.
+//!
+//! A cluster's gateway has the keys of only a few boxes, however large the pool is. Such a **narrow** server fills its frames
+//! as in a small pool, and a window would only make its calls wait (journal/scale-window.md).
 
 use std::cell::RefCell;
 
@@ -10,7 +13,10 @@ use fabric::{Link, Rounds};
 use layout::Map;
 use protocol::BoxSet;
 
+const SMALL_POOL_BOXES: usize = 5;
 const LARGE_POOL_BOXES: usize = 12;
+/// Whether a server is narrow is judged each time that it has sent this much.
+pub(super) const SAMPLE_BYTES: u64 = 256 << 10;
 
 /// One server's rounds, by group.
 #[derive(Default)]
@@ -32,10 +38,17 @@ impl Pacer {
 pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
     link.send_in(rounds.filter(|_| !link.greeting().on_disk));
     link.set_window(match boxes {
-        ..6 => usize::MAX,
-        6..LARGE_POOL_BOXES => 2,
-        _ => 1,
+        ..=SMALL_POOL_BOXES => usize::MAX,
+        LARGE_POOL_BOXES.. => 1,
+        _ => 2,
     });
+}
+
+/// Over how many boxes a narrow server has spread the bytes that it has `sent` to each. A box with a small share counts for little.
+pub(super) fn narrow_spread(sent: impl Iterator<Item = u64>) -> Option<usize> {
+    let (sum, squares) =
+        sent.map(|it| it as f64).fold((0.0, 0.0), |(sum, squares), it| (sum + it, squares + it * it));
+    Some((sum * sum / squares).round() as usize).filter(|&boxes| boxes <= SMALL_POOL_BOXES)
 }
 
 /// Each box that has a replica is in one group: that of its first partition.
@@ -58,4 +71,11 @@ fn boxes_that_hold_the_same_keys_are_a_group_and_none_is_in_two() {
     let set = |boxes: &[u8]| BoxSet::from_iter(boxes.iter().copied().map(layout::BoxId));
     let partitions = [set(&[0, 4, 8]), set(&[0, 4, 8]), set(&[1, 5, 9]), set(&[1, 4, 10]), set(&[0, 5, 10])];
     assert_eq!(disjoint(partitions.into_iter()), [set(&[0, 4, 8]), set(&[1, 5, 9]), set(&[10])]);
+}
+
+#[test]
+fn a_server_is_narrow_only_if_few_boxes_get_nearly_all_its_bytes() {
+    let beside = |busy: &[u64], other| narrow_spread(busy.iter().copied().chain([other; 21]));
+    assert_eq!(beside(&[1000, 900, 900], 10), Some(3));
+    assert_eq!(beside(&[1000, 900, 900], 300), None);
 }
