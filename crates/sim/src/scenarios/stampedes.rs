@@ -1,0 +1,26 @@
+//! The whole sale behind full links, with round trips of 20 ms.
+
+use clap::Parser;
+
+use crate::stampede::{Stampede, Takings};
+
+fn gather(flags: &str) -> Takings {
+    Stampede::parse_from(format!("stampede {flags}").split(' ')).gather().unwrap()
+}
+
+/// The bare verbs get about 0.6 of the limit, for they read each value on one box and with no cache.
+#[test]
+fn the_sale_fills_its_links_with_values_and_no_call_fails() {
+    let takings = gather("--seconds 3");
+    assert!(takings.failures.is_empty() && takings.stats.view_changes == 0, "{takings}");
+    assert!(takings.calls_per_s > takings.limit_per_s * 0.5, "{takings}");
+    assert!(takings.bytes_read_per_call() < 2200.0, "{takings}");
+}
+
+/// The links are so thin that a step outlasts a second.
+#[test]
+fn a_queue_costs_no_server_its_lease_and_no_box_its_keys() {
+    let takings = gather("--servers 32 --depth 64 --boxes 6 --keys 4000 --link 2.5");
+    let client::Stats { leases_lost, suspicions, view_changes, .. } = takings.stats;
+    assert_eq!((leases_lost, suspicions, view_changes), (0, 0, 0), "{takings}");
+}
