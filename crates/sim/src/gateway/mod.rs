@@ -23,6 +23,7 @@ mod libraries;
 mod listings;
 mod order;
 mod outage;
+mod overlap;
 mod overload;
 mod patience;
 mod repeats;
