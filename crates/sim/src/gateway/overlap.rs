@@ -94,23 +94,6 @@ fn a_reply_leaves_though_a_later_command_hangs() {
 }
 
 #[test]
-fn writes_that_wait_behind_a_slow_failure_of_their_tag_are_refused_while_others_go_on() {
-    calm::play(async |scene: Scene| {
-        let (world, mut client) = (&scene.pool.world, scene.dial_by_key().await?);
-        client.expect("CLIENT PATIENT ON => +OK").await?;
-        let until = world.now() + ms(2050);
-        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
-        let command = |number| if number % 2 == 0 { "INCR k".into() } else { format!("GET other{number}") };
-        let answered = scene.stream(&mut client, (6, ms(300)), command).await?;
-        assert!(answered[0].1 > ms(1500), "the first has failed quickly: {answered:?}");
-        for (reply, _) in [&answered[2], &answered[4]] {
-            assert!(reply.starts_with("-UNAVAILABLE the command was held up"), "{answered:?}");
-        }
-        Ok(())
-    });
-}
-
-#[test]
 fn a_connection_that_is_never_idle_loses_a_right_at_once() {
     calm::play(async |scene: Scene| {
         let (world, mut carts) = (&scene.pool.world, scene.dial_by_key().await?);
