@@ -5,8 +5,8 @@ Each is `.ci/run` in a clean clone, on 32 cores.
 | commit | verdict | cause |
 |---|---|---|
 | `33d6d2d8` | **Failed** after 38 minutes, beside builds and other tests, at loads of up to 127. It did not reach the tests of RDMA. | See below. |
-| `18c203c0` | Stopped by hand after 19 minutes, to make room for a later commit. | The lints and all tests up to the fault runs had passed, and 14 of those 20. The search had not begun, and would have failed on seed 2655. |
-| the commit that adds this entry | It ran afterwards. | |
+| `18c203c0` | Stopped by hand after 19 minutes, to make room for a later commit. | The lints and all tests up to the fault runs had passed, and 16 of those 20. The search had not begun, and would have failed on seed 2655. |
+| `ff6abfae` | Passed in 26 minutes. | |
 
 | what failed at `33d6d2d8` | why |
 |---|---|
