@@ -7,7 +7,7 @@
 //! letter     checksum 8 | bucket 8 | floor 8 | pen 8 | after 8 | deadline 8 | number 4 | orders
 //! order      kind 1 | three words 24 | key length 2 | value length 2 | key | value
 //! reply      value 8 | seq 7, code 1 | checksum 8
-//! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and crowd 1 | seq 4
+//! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and heirs 1 | seq 4
 //! thanks     number 8 | checksum 8                                      one for each lease slot
 //! log        receipts 2 | overwritten 2 | last used 4 | since 8 | receipts
 //! receipt    pen 8 | seq 8 | value 8 | number 4 | slot 2 | code 1 | second 1
@@ -35,7 +35,7 @@ pub struct Outcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Slip {
     pub outcome: Outcome,
-    /// The lease slot of the post's author, whose [`Thanks`] acknowledge it.
+    /// Where the [`Thanks`] of the post's author are, which acknowledge it. The client gives the number its meaning.
     pub slot: u16,
     /// The lowest bits of the second in which it was made.
     pub second: u8,
@@ -238,17 +238,18 @@ pub struct Sign {
     pub second: u8,
     /// One put in two to this power should be posted. The others can count on being absorbed.
     pub odds: u8,
-    /// That state has served about two to this power of posts.
-    pub crowd: u8,
+    /// How many posters have since undertaken to make the next state, for nobody else did. After fifteen it is one again.
+    pub heirs: u8,
 }
 
 impl Sign {
     pub const ODDS_MAX: u8 = 7;
+    pub const HEIRS_MAX: u8 = 15;
 
     pub fn to_word(self, bucket: Bucket, floor: u64) -> u64 {
         let hash = checksum_words(floor, [bucket.to_word()]) << 48 | 1 << 63;
         hash | u64::from(self.second) << 40
-            | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.crowd) << 32
+            | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.heirs) << 32
             | u64::from(self.seq)
     }
 
@@ -259,7 +260,7 @@ impl Sign {
             second,
             is_wish: both >> 7 == 1,
             odds: both >> 4 & Sign::ODDS_MAX,
-            crowd: both & 15,
+            heirs: both & Sign::HEIRS_MAX,
         };
         (sign.to_word(bucket, floor) == word).then_some(sign)
     }

@@ -1,6 +1,7 @@
 //! A write that is plain data, from start to end: it races, or is [posted](crate::write::posts).
 
 mod letter;
+mod vigil;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -17,6 +17,7 @@ use crate::update::Needs;
 use crate::write::absorb;
 use crate::write::call::{Batch, Call, Origin};
 use crate::write::posts::TO_BE_POSTED;
+use crate::write::posts::posted::Zeal;
 #[cfg(doc)]
 use crate::write::posts::sign::Served;
 use crate::write::posts::sign::{Awaited, Glance};
@@ -69,7 +70,7 @@ impl Rivals {
             shared.hot.note_loss(bucket);
             shared.hot.note_rival(context, bucket);
             // The winner reads the board.
-            let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| !posted.insists.get());
+            let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| posted.zeal.get() != Zeal::Insists);
             batch
                 .iter()
                 .filter(yields)
@@ -142,7 +143,7 @@ impl Rivals {
             || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
         let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        let glance = batch.iter().any(can_post).then(|| Glance::of(step)).flatten();
+        let glance = batch.iter().any(can_post).then(|| Glance::of(step));
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
         if let Some(glance) = glance {
@@ -152,7 +153,7 @@ impl Rivals {
                 .and_then(|top| step.holder(top).ok())
                 .is_some_and(|(_, it)| it.read_record);
             if may_have_log && batch.iter().any(|call| call.origin.is_postable()) {
-                shared.host().timeout(step.context().patience(), glance.ticket().clone()).await;
+                shared.host().timeout(step.context().patience(), glance.answered(step)).await;
             }
             self.heed_sign(shared, step, batch, &glance)?;
         }
@@ -181,11 +182,11 @@ impl Rivals {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
-            let place = step.meeting_place().map(|(_, route)| &route.lease);
-            let wishes =
-                |lease: &&Rc<Lease>| batch.iter().any(|call| goes(call) && wants_posts(shared, lease, call));
-            let wishes =
-                place.filter(wishes).inspect(|lease| glance.wish(lease, context, bucket, floor)).is_some();
+            let wants = |lease| batch.iter().any(|call| goes(call) && wants_posts(shared, lease, call));
+            let wishes = step.meeting_leases().next().is_some_and(wants);
+            if wishes {
+                glance.wish(context, bucket, floor);
+            }
             self.is_log_wished = wishes || glance.shows_wish(context, bucket, floor);
             return Ok(());
         };
@@ -205,12 +206,21 @@ impl Rivals {
         Ok(())
     }
 
+    /// Whether a batch should read the letters, though its server does not serve the bucket. Of a crowd that races only one wins,
+    /// and it reads them for its next state. But where servers take turns, no winner may have a next state.
+    pub fn carries_posts(&self, batch: &Batch) -> bool {
+        let has_turn = |call: &Rc<Call>| match &call.posted {
+            Some(posted) => posted.zeal.get() == Zeal::Inherits,
+            None => !call.origin.is_postable(),
+        };
+        self.senior.is_none() && batch.iter().any(has_turn)
+    }
+
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
     pub fn glance_again(&mut self, shared: &Shared, step: &Step, batch: &Batch, base: Rank) {
         let has_log = step.holder(base).is_ok_and(|(_, summary)| summary.read_record);
         self.last_glance = (has_log && batch.iter().any(can_post) && !shared.hot.serves(step.bucket))
-            .then(|| Glance::of(step))
-            .flatten();
+            .then(|| Glance::of(step));
     }
 
     /// An error if to win would only rob such a server of its round.
@@ -285,7 +295,7 @@ fn can_post(call: &Rc<Call>) -> bool {
 /// Whether the server whose sign is up would carry the call out.
 fn is_served(shared: &Shared, call: &Call) -> bool {
     match &call.posted {
-        Some(posted) => !posted.insists.get(),
+        Some(posted) => posted.zeal.get() == Zeal::Asks,
         None => call.origin.is_postable() && shared.host().now() < shared.post_by(call.deadline),
     }
 }

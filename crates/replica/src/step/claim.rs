@@ -1,12 +1,15 @@
 //! A writer that keeps losing races **claims** its bucket: it says in a box's scratch space how long it has waited.
 //! Those who have waited less let it go first. A claim is only advice, and nothing is safer for it.
+//!
+//! Claims, and all else that a bucket's writers tell each other, are at its [meeting places](meeting_places).
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::{Flush, Ticket};
 use layout::{Bucket, Scratch};
-use protocol::{Replica, View};
+use protocol::{Group, Replica, ReplicaSet, View};
+use smallvec::SmallVec;
 
 use crate::node::lease::Lease;
 use crate::step::{Route, Step};
@@ -15,24 +18,28 @@ use crate::step::{Route, Step};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClaimWord(u64);
 
+/// One read of a bucket's claims, at each of its meeting places.
+pub struct Claims(SmallVec<[Table; 2]>);
+
 /// One read of a box's claims. A bucket has two places among them, each of which other buckets share.
-pub struct Claims {
+struct Table {
     lease: Rc<Lease>,
     hash: u32,
     answer: Ticket,
 }
 
-/// Dropping it withdraws the claim, unless another has replaced it.
+/// Dropping it withdraws the claim, wherever no other has replaced it.
 pub struct Claim {
-    lease: Rc<Lease>,
-    address: u64,
+    addresses: SmallVec<[(Rc<Lease>, u64); 2]>,
     word: u64,
     next: u64,
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.lease.link.cas(self.address, self.word, self.next, Flush::No);
+        for (lease, address) in &self.addresses {
+            lease.link.cas(*address, self.word, self.next, Flush::No);
+        }
     }
 }
 
@@ -42,56 +49,89 @@ impl ClaimWord {
     }
 }
 
+/// Where a server that uses these replicas reads and leaves word for the bucket's other writers: on the first two, in the order
+/// of the first view. Each server may do without another box, and any two still have a place in common.
+#[inline]
+pub(crate) fn meeting_places(group: Group, used: ReplicaSet) -> impl Iterator<Item = Replica> + Clone {
+    let ([first, second], primary) = (group.followers(View::default()), group.primary(View::default()));
+    [primary, first, second].into_iter().filter(move |&replica| used.contains(replica)).take(2)
+}
+
 impl Step {
-    /// Asks for the bucket's claim. It is at the [meeting place](Step::meeting_place).
+    /// Asks for the bucket's claim. `None` if no box is willing.
     pub fn ask_claims(&self) -> Option<Claims> {
-        Some(Claims::ask(self.meeting_place()?.1.lease.clone(), self.bucket))
+        Some(Claims::ask(self.meeting_leases(), self.bucket)).filter(|it| !it.0.is_empty())
     }
 
     /// Asks for a second claim, which is made by transactions that wait for one another.
     pub fn ask_waiters(&self) -> Option<Claims> {
-        Some(Claims::ask_on(self.meeting_place()?.1.lease.clone(), !self.bucket.to_word()))
+        Some(Claims::ask_on(self.meeting_leases(), !self.bucket.to_word())).filter(|it| !it.0.is_empty())
     }
 
-    /// Where the writers of this bucket leave word for each other: on the primary of the first view, or else on the next box
-    /// that is willing.
-    pub fn meeting_place(&self) -> Option<(Replica, &Route)> {
-        let (group, willing) = (self.group(), self.willing());
-        let mut replicas =
-            [group.primary(View::default())].into_iter().chain(group.followers(View::default()));
-        let replica = replicas.find(|&replica| willing.contains(replica))?;
-        Some((replica, self.route(replica).ok()?))
+    /// The two boxes on which this server meets the bucket's other writers. Any other server uses at least one of them.
+    pub fn meeting_places(&self) -> impl Iterator<Item = (Replica, &Route)> {
+        meeting_places(self.group(), self.willing()).filter_map(|replica| Some((replica, self.route(replica).ok()?)))
+    }
+
+    /// The leases on its [meeting places](Step::meeting_places).
+    pub fn meeting_leases(&self) -> impl Iterator<Item = &Rc<Lease>> {
+        self.meeting_places().map(|(_, route)| &route.lease)
     }
 }
 
 impl Claims {
-    pub(crate) fn ask(lease: Rc<Lease>, bucket: Bucket) -> Claims {
-        Claims::ask_on(lease, bucket.to_word() + 1)
+    pub(crate) fn ask<'a>(leases: impl Iterator<Item = &'a Rc<Lease>>, bucket: Bucket) -> Claims {
+        Claims::ask_on(leases, bucket.to_word() + 1)
     }
 
-    fn ask_on(lease: Rc<Lease>, subject: u64) -> Claims {
+    fn ask_on<'a>(leases: impl Iterator<Item = &'a Rc<Lease>>, subject: u64) -> Claims {
         let hash = (subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
-        let answer =
-            lease.link.read(Scratch::of(lease.link.greeting()).claims, Scratch::CLAIM_WORDS * 8, Flush::No);
-        Claims { answer, lease, hash }
+        let ask = |lease: &Rc<Lease>| {
+            let address = Scratch::of(lease.link.greeting()).claims;
+            Table { answer: lease.link.read(address, Scratch::CLAIM_WORDS * 8, Flush::No), lease: lease.clone(), hash }
+        };
+        Claims(leases.map(ask).collect())
     }
 
-    /// The claim on this bucket, if there is one and the answer has come.
+    /// The oldest claim on this bucket, in the answers that have come.
     pub fn found(&self) -> Option<ClaimWord> {
+        self.0.iter().filter_map(Table::found).max_by_key(|it| it.waited())
+    }
+
+    pub fn has_come(&self) -> bool {
+        self.0.iter().all(|table| table.answer.peek().is_some())
+    }
+
+    /// Waits for the answers, for whoever has nothing else to read meanwhile.
+    pub async fn answered(&self) {
+        for table in &self.0 {
+            _ = table.answer.clone().await;
+        }
+    }
+
+    /// Replaces whatever claim there is. Once the claim ends, only those who have waited for `next` may go on at once.
+    pub fn make(self, waited: Duration, next: Duration) -> Claim {
+        let word_for = |waited: Duration| match waited.as_micros().min(u32::MAX.into()) as u64 {
+            0 => 0,
+            waited_us => u64::from(self.0[0].hash) << 32 | waited_us,
+        };
+        let (word, next) = (word_for(waited), word_for(next));
+        let write = |table: Table| {
+            let address = table.address();
+            table.lease.link.write(address, &word.to_le_bytes(), Flush::No);
+            (table.lease, address)
+        };
+        Claim { addresses: self.0.into_iter().map(write).collect(), word, next }
+    }
+}
+
+impl Table {
+    fn found(&self) -> Option<ClaimWord> {
         self.places()
             .map(|place| self.word(place))
             .into_iter()
             .filter(|&it| self.is_own(it))
             .max_by_key(|it| it.waited())
-    }
-
-    pub fn has_come(&self) -> bool {
-        self.answer.peek().is_some()
-    }
-
-    /// Waits for the answer, for whoever has nothing else to read meanwhile.
-    pub async fn answered(&self) {
-        _ = self.answer.clone().await;
     }
 
     fn places(&self) -> [usize; 2] {
@@ -114,16 +154,5 @@ impl Claims {
         let loss = |&place: &usize| (Some(self.word(place)) != found).then(|| self.word(place).waited());
         let place = self.places().into_iter().min_by_key(loss).expect("there are two");
         Scratch::of(self.lease.link.greeting()).claims + place as u64 * 8
-    }
-
-    /// Replaces whatever claim there is. Once the claim ends, only those who have waited for `next` may go on at once.
-    pub fn make(self, waited: Duration, next: Duration) -> Claim {
-        let word_for = |waited: Duration| match waited.as_micros().min(u32::MAX.into()) as u64 {
-            0 => 0,
-            waited_us => u64::from(self.hash) << 32 | waited_us,
-        };
-        let (word, next, address) = (word_for(waited), word_for(next), self.address());
-        self.lease.link.write(address, &word.to_le_bytes(), Flush::No);
-        Claim { lease: self.lease, address, word, next }
     }
 }

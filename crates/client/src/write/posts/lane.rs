@@ -6,7 +6,8 @@ use std::rc::{Rc, Weak};
 
 use fabric::{Flush, Host, Ticket};
 use layout::{BoxId, Bucket, Cell, Letter, PostOffice, Scratch, Thanks};
-use replica::Lease;
+use protocol::Replica;
+use replica::{Lease, Signal};
 
 #[derive(Default)]
 pub struct Lanes(RefCell<BTreeMap<BoxId, Rc<Lane>>>);
@@ -18,6 +19,8 @@ struct Lane {
     last_number: std::cell::Cell<u32>,
     /// The oldest first.
     open: RefCell<Vec<Open>>,
+    /// A letter has ended.
+    freed: Signal,
 }
 
 struct Open {
@@ -36,6 +39,26 @@ pub struct Envelope {
     flag: u64,
 }
 
+/// Whose lane a letter has come from, as a receipt says it: `replica 2 | lease slot 14`.
+#[derive(Clone, Copy)]
+pub struct Sender(pub u16);
+
+impl Sender {
+    const SLOT_BITS: u32 = 14;
+
+    pub fn new(replica: Replica, slot: u32) -> Sender {
+        Sender((replica as u16) << Sender::SLOT_BITS | slot as u16)
+    }
+
+    pub fn is_on(self, replica: Replica) -> bool {
+        self.0 >> Sender::SLOT_BITS == replica as u16
+    }
+
+    pub fn slot(self) -> u32 {
+        u32::from(self.0) % (1 << Sender::SLOT_BITS)
+    }
+}
+
 pub fn office(lease: &Lease) -> PostOffice {
     Scratch::of(lease.link.greeting()).posts
 }
@@ -52,14 +75,25 @@ pub fn letter_bytes(lease: &Lease) -> usize {
 }
 
 impl Lanes {
-    /// `None` if the lane has no such room now, or another of its letters is on the bucket's board.
-    pub fn reserve(
-        &self,
-        host: &dyn Host,
-        lease: &Rc<Lease>,
-        bucket: Bucket,
-        bytes: usize,
-    ) -> Option<Envelope> {
+    /// Waits until the lane has such room, and none of its other letters is on the bucket's board.
+    pub async fn reserve(&self, host: &dyn Host, lease: &Rc<Lease>, bucket: Bucket, bytes: usize) -> Envelope {
+        let office = office(lease);
+        let flag = office.board(bucket).start + u64::from(lease.pass.slot);
+        loop {
+            let lane = self.of(host, lease);
+            let is_free =
+                |&cell: &Cell| lane.open.borrow().iter().all(|it| it.flag != flag && !it.cell.overlaps(cell));
+            if let Some(cell) = office.cells_for(bytes).find(is_free) {
+                let number = lane.last_number.get() + 1;
+                lane.last_number.set(number);
+                lane.open.borrow_mut().push(Open { number, cell, flag });
+                return Envelope { lease: lease.clone(), lane, number, cell, flag };
+            }
+            lane.freed.next().await;
+        }
+    }
+
+    fn of(&self, host: &dyn Host, lease: &Rc<Lease>) -> Rc<Lane> {
         let mut lanes = self.0.borrow_mut();
         let is_usable =
             |it: &&Rc<Lane>| it.lease.as_ptr() == Rc::as_ptr(lease) && it.last_number.get() < u32::MAX;
@@ -70,16 +104,11 @@ impl Lanes {
                 pen,
                 last_number: 0.into(),
                 open: RefCell::default(),
+                freed: Signal::default(),
             })
         });
         lanes.insert(lease.box_id, lane.clone());
-        let (office, mut open) = (office(lease), lane.open.borrow_mut());
-        let flag = office.board(bucket).start + u64::from(lease.pass.slot);
-        let is_free = |&cell: &Cell| open.iter().all(|it| it.flag != flag && !it.cell.overlaps(cell));
-        let (cell, number) = (office.cells_for(bytes).find(is_free)?, lane.last_number.get() + 1);
-        lane.last_number.set(number);
-        open.push(Open { number, cell, flag });
-        Some(Envelope { lease: lease.clone(), lane: lane.clone(), number, cell, flag })
+        lane
     }
 }
 
@@ -112,5 +141,7 @@ impl Drop for Envelope {
         if let Some(address) = office(&self.lease).thanks(self.lease.pass.slot) {
             link.write(address, &Thanks::encode(self.lane.pen, ended), Flush::No);
         }
+        drop(open);
+        self.lane.freed.raise();
     }
 }

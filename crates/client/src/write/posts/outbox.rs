@@ -26,6 +26,8 @@ pub struct Outbox {
     pub company: Company,
     /// The longest that a letter has lately waited for its fate.
     pub slowness: Cell<Duration>,
+    /// How long its letters usually wait.
+    pub usual: Cell<Duration>,
     /// The server makes no more states for the sake of others' posts alone.
     pub closing: Cell<bool>,
 }

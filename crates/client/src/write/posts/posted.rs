@@ -8,23 +8,33 @@ use layout::{Letter, PostLog, Reply, Slip, State};
 use protocol::post::{Post, Standing};
 use replica::{Lease, Step};
 
+use super::lane::Sender;
 use super::order::{ADD_THAT_MAY_BE_GIVEN_UP, Order, Outcome};
 use crate::shared::Shared;
+
+/// How far the call of a post goes to make the next state itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Zeal {
+    /// It leaves that to a server whose sign is up, or who has won a race against it.
+    Asks,
+    /// Its poster has won the [bid](super::sign::Bid). It minds no sign, for the bucket has stood still.
+    Inherits,
+    /// It races until it has won.
+    Insists,
+}
 
 pub struct Posted {
     pub post: Post,
     /// See [`Letter::floor`].
     floor: u64,
     pub deadline_ms: u64,
-    /// The lease slot of its author.
-    pub slot: u32,
+    pub sender: Sender,
     /// Where its reply goes, if it is from a board.
     reply_to: Option<(Rc<Lease>, u64)>,
     pub is_put: bool,
     /// See [`protocol::give_up`].
     pub may_be_given_up: bool,
-    /// Its call does not end for a lost race.
-    pub insists: Cell<bool>,
+    pub zeal: Cell<Zeal>,
     /// It is declined if it is still due.
     withdraws: Cell<bool>,
     /// What the last run of its order has come to.
@@ -38,18 +48,18 @@ impl Posted {
         letter: &Letter,
         place: usize,
         order: &Order,
-        slot: u32,
+        sender: Sender,
         reply_to: Option<(Rc<Lease>, u64)>,
     ) -> Posted {
         Posted {
             post: letter.post(place),
             floor: letter.floor,
             deadline_ms: letter.deadline_ms,
-            slot,
+            sender,
             reply_to,
             is_put: matches!(order, Order::Put { .. }),
             may_be_given_up: letter.orders[place].kind == ADD_THAT_MAY_BE_GIVEN_UP,
-            insists: Cell::new(false),
+            zeal: Cell::new(Zeal::Asks),
             withdraws: Cell::new(false),
             outcome: Cell::new(Outcome::Declined),
             standing: Cell::new((Standing::Unknown, 0)),

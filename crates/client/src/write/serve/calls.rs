@@ -10,6 +10,7 @@ use crate::shared::Shared;
 use crate::update::Change;
 use crate::write::call::{Call, Origin};
 use crate::write::naming;
+use crate::write::posts::lane::Sender;
 use crate::write::posts::order::Order;
 use crate::write::posts::posted::Posted;
 
@@ -18,11 +19,11 @@ pub fn own(
     shared: &Shared,
     letter: &Letter,
     place: usize,
-    slot: u32,
+    sender: Sender,
     withdraws: bool,
     deadline: Time,
 ) -> Rc<Call> {
-    let (call, is_in_place) = call(shared, letter, place, slot, None, deadline).expect("it wrote the letter");
+    let (call, is_in_place) = call(shared, letter, place, sender, None, deadline).expect("it wrote the letter");
     call.posted.iter().filter(|_| withdraws || !is_in_place).for_each(|posted| posted.withdraw());
     Rc::new(call)
 }
@@ -32,12 +33,12 @@ pub fn read(
     shared: &Shared,
     letter: &Letter,
     place: usize,
-    slot: u32,
+    sender: Sender,
     cell: (&Rc<Lease>, u64),
 ) -> Option<Rc<Call>> {
     let reply_to = Some((cell.0.clone(), cell.1 + Letter::reply_offset(place) as u64));
     let (call, is_in_place) =
-        call(shared, letter, place, slot, reply_to, shared.host().now() + shared.timeout)?;
+        call(shared, letter, place, sender, reply_to, shared.host().now() + shared.timeout)?;
     is_in_place.then(|| Rc::new(call))
 }
 
@@ -46,13 +47,13 @@ fn call(
     shared: &Shared,
     letter: &Letter,
     place: usize,
-    slot: u32,
+    sender: Sender,
     reply_to: Option<(Rc<Lease>, u64)>,
     deadline: Time,
 ) -> Option<(Call, bool)> {
     let (key, order) = (letter.orders[place].key.clone(), Order::from_layout(&letter.orders[place])?);
     let origin = if reply_to.is_some() { Origin::Mail } else { Origin::Inquiry };
-    let (posted, needs) = (Rc::new(Posted::new(letter, place, &order, slot, reply_to)), order.needs());
+    let (posted, needs) = (Rc::new(Posted::new(letter, place, &order, sender, reply_to)), order.needs());
     let (noted, named, map) = (posted.clone(), key.clone(), shared.node.map());
     let mut change: Change = Box::new(move |update| noted.note_outcome(order.run(update, &named)));
     let (bucket, keys, _) = naming::name(shared, &map, [key], origin, &mut change).ok()?;

@@ -74,7 +74,7 @@ impl Logbook {
             }
             posts.used_at_s = context.unix_s();
             let outcome = posted.outcome().to_layout();
-            let slip = Slip { outcome, slot: posted.slot as u16, second: posts.used_at_s as u8 };
+            let slip = Slip { outcome, slot: posted.sender.0, second: posts.used_at_s as u8 };
             posts.log.serve(self.seq, posted.post, slip);
             posted.note_served(slip, self.seq + 1);
         } else if call.origin == Origin::Mail && !is_due {

@@ -7,13 +7,14 @@ use futures::future::join_all;
 use layout::{Cell, Letter, Slip, State, Thanks};
 use protocol::post::{Receipt, Standing};
 use protocol::{Heard, Rank, Read, Replica};
-use replica::{Lease, Step};
+use replica::{Lease, Route, Step};
+use smallvec::SmallVec;
 
 use super::calls;
 use crate::shared::Shared;
 use crate::update::CALLS_PER_STEP_MAX;
 use crate::write::call::Batch;
-use crate::write::posts::lane::office;
+use crate::write::posts::lane::{Sender, office};
 
 /// It takes a round trip to ask for thanks alone. That pays once so many receipts could go.
 const CLOSED_RECEIPTS_MAX: usize = 48;
@@ -21,41 +22,50 @@ const CLOSED_RECEIPTS_MAX: usize = 48;
 /// The pen and the number of each receipt that has been acknowledged, in order.
 pub type Acknowledged = Vec<(u64, u32)>;
 
-/// One read of a bucket's board.
+/// One read of a bucket's board, at each of its meeting places.
 pub struct Board {
-    replica: Replica,
-    lease: Rc<Lease>,
-    flags: Ticket,
+    panels: SmallVec<[Panel; 2]>,
     /// Each with the pen and the number of a receipt.
     thanks: Vec<((u64, u32), Ticket)>,
 }
 
-/// The reads of what a board has shown.
+/// The part of a board that is on one box.
+struct Panel {
+    replica: Replica,
+    lease: Rc<Lease>,
+    flags: Ticket,
+    /// The reads of what it has shown, each with its lease slot and its address.
+    cells: Vec<(u32, u64, Ticket)>,
+}
+
+/// A board whose letters have been asked for.
 pub struct Mail {
     board: Board,
-    /// Each with its lease slot and its address.
-    cells: Vec<(u32, u64, Ticket)>,
-    /// A check of the clock that the box answers after the letters, and the state that was committed by then.
-    check: Option<(Rank, Ticket)>,
+    /// A check of the clock that the box of all the letters answers after them, and the state that was committed by then.
+    check: Option<(Rank, (Replica, Ticket))>,
 }
 
 impl Board {
     /// If the base of the next state is known, the thanks for its receipts come along.
     pub fn ask(step: &Step, base: Option<&State>) -> Option<Board> {
-        let (replica, lease) = step.meeting_place().map(|(replica, route)| (replica, route.lease.clone()))?;
-        let board = office(&lease).board(step.bucket);
-        let flags = lease.link.read(board.start, (board.end - board.start) as usize, Flush::No);
-        let mut board = Board { replica, lease, flags, thanks: Vec::new() };
+        let ask = |(replica, Route { lease, .. }): (Replica, &Route)| {
+            let board = office(lease).board(step.bucket);
+            let flags = lease.link.read(board.start, (board.end - board.start) as usize, Flush::No);
+            Panel { replica, lease: lease.clone(), flags, cells: Vec::new() }
+        };
+        let mut board = Board { panels: step.meeting_places().map(ask).collect(), thanks: Vec::new() };
         base.into_iter().for_each(|base| board.ask_for_thanks(base, 0));
-        Some(board)
+        (!board.panels.is_empty()).then_some(board)
     }
 
     fn ask_for_thanks(&mut self, base: &State, closed_min: usize) {
         let receipts = base.posts.iter().flat_map(|it| &it.log.receipts);
-        let (office, closed) = (office(&self.lease), receipts.filter(|it| it.has_closed(base.rank.seq)));
+        let closed = receipts.filter(|it| it.has_closed(base.rank.seq));
         let ask = |it: &Receipt<Slip>| {
-            let address = office.thanks(it.body.slot.into())?;
-            Some(((it.pen, it.number), self.lease.link.read(address, Thanks::BYTES, Flush::No)))
+            let sender = Sender(it.body.slot);
+            let lease = &self.panels.iter().find(|panel| sender.is_on(panel.replica))?.lease;
+            let address = office(lease).thanks(sender.slot())?;
+            Some(((it.pen, it.number), lease.link.read(address, Thanks::BYTES, Flush::No)))
         };
         if self.thanks.is_empty() && closed.clone().count() >= closed_min {
             self.thanks = closed.filter_map(ask).collect();
@@ -63,38 +73,44 @@ impl Board {
     }
 
     pub fn has_come(&self) -> bool {
-        self.flags.peek().is_some()
+        self.panels.iter().all(|panel| panel.flags.peek().is_some())
     }
 
     /// A box that is late shows none.
-    pub async fn ask_for_letters(self, step: &Step) -> Mail {
-        let (office, link) = (office(&self.lease), &self.lease.link);
-        let flags = step.context().host.timeout(step.context().patience(), self.flags.clone()).await;
-        let flags = flags.and_then(Result::ok).unwrap_or_default();
-        let ask = |(slot, &flag)| {
-            let cell = office.cell(slot, Cell(flag));
-            (slot, cell.start, link.read(cell.start, (cell.end - cell.start) as usize, Flush::No))
-        };
-        let cells = Vec::from_iter((0..).zip(&flags[..]).filter(|&(_, &flag)| flag != 0).map(ask));
-        let is_same = step.route(self.replica).is_ok_and(|route| Rc::ptr_eq(&route.lease, &self.lease));
-        let check = match step.judge(Heard::read) {
-            Ok(Read::Committed(rank)) if is_same && !cells.is_empty() => {
-                Some((rank, self.lease.ask_for_clocks()))
+    pub async fn ask_for_letters(mut self, step: &Step) -> Mail {
+        let context = step.context();
+        context.host.timeout(context.patience(), join_all(self.panels.iter_mut().map(Panel::ask_for_letters))).await;
+        let mut with_letters = self.panels.iter().filter(|panel| !panel.cells.is_empty());
+        let is_same = |panel: &Panel| step.route(panel.replica).is_ok_and(|it| Rc::ptr_eq(&it.lease, &panel.lease));
+        let check = match (step.judge(Heard::read), with_letters.next(), with_letters.next()) {
+            (Ok(Read::Committed(rank)), Some(panel), None) if is_same(panel) => {
+                Some((rank, (panel.replica, panel.lease.ask_for_clocks())))
             }
             _ => None,
         };
-        Mail { board: self, cells, check }
+        Mail { board: self, check }
+    }
+}
+
+impl Panel {
+    async fn ask_for_letters(&mut self) {
+        let (office, flags) = (office(&self.lease), self.flags.clone().await.unwrap_or_default());
+        let ask = |(slot, &flag)| {
+            let cell = office.cell(slot, Cell(flag));
+            (slot, cell.start, self.lease.link.read(cell.start, (cell.end - cell.start) as usize, Flush::No))
+        };
+        self.cells = (0..).zip(&flags[..]).filter(|&(_, &flag)| flag != 0).map(ask).collect();
     }
 }
 
 impl Mail {
     pub fn is_empty(&self) -> bool {
-        self.cells.is_empty()
+        self.board.panels.iter().all(|panel| panel.cells.is_empty())
     }
 
     /// A check of the clock that has begun after the letters' calls, and after the commit of `base`.
     pub fn check_of_clock(&self, base: Rank) -> Option<(Replica, Ticket)> {
-        self.check.clone().filter(|&(rank, _)| rank == base).map(|(_, ticket)| (self.board.replica, ticket))
+        self.check.clone().filter(|&(rank, _)| rank == base).map(|(_, check)| check)
     }
 
     /// Adds to `batch` the posts that are due in `base`, the oldest first.
@@ -107,18 +123,26 @@ impl Mail {
     ) -> Acknowledged {
         let Some(posts) = &base.posts else { return Vec::new() };
         self.board.ask_for_thanks(base, CLOSED_RECEIPTS_MAX);
-        let Board { lease, thanks, .. } = self.board;
-        let lasts = thanks.last().map(|it| &it.1).into_iter().chain(self.cells.last().map(|it| &it.2));
-        step.context().host.timeout(step.context().patience(), join_all(lasts.cloned())).await;
+        let Board { panels, thanks } = self.board;
+        let cells = || panels.iter().flat_map(|panel| panel.cells.iter().map(move |cell| (panel, cell)));
+        let answers = async {
+            for ticket in thanks.iter().map(|it| &it.1).chain(cells().map(|(_, cell)| &cell.2)) {
+                if ticket.peek().is_none() {
+                    _ = ticket.clone().await;
+                }
+            }
+        };
+        step.context().host.timeout(step.context().patience(), answers).await;
 
         let mut due = Vec::new();
-        for (slot, address, ticket) in &self.cells {
+        for (panel, (slot, address, ticket)) in cells() {
             let letter = ticket.peek().and_then(Result::ok).and_then(Letter::decode);
             let Some(letter) = letter.filter(|it| it.bucket == step.bucket) else { continue };
             let is_due = |&place: &usize| {
                 letter.post(place).standing(base.rank.seq, Some(&posts.log)) == Standing::Due
             };
-            let call = |place| calls::read(shared, &letter, place, *slot, (&lease, *address));
+            let sender = Sender::new(panel.replica, *slot);
+            let call = |place| calls::read(shared, &letter, place, sender, (&panel.lease, *address));
             let own = (0..letter.orders.len()).filter(is_due).filter_map(call);
             due.extend(own.map(|call| (letter.first.after, call)));
         }

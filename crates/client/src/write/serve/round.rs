@@ -27,7 +27,7 @@ pub struct Round {
     spare_looks: u32,
     sign: Sign,
     odds_hold_until: u64,
-    raised: Option<Raised>,
+    raised: Raised,
     keys: Keys,
     /// How many states in a row have changed no key.
     idle_states: u32,
@@ -60,7 +60,7 @@ impl Round {
                 spare_looks: 0,
                 sign: shared_sign,
                 odds_hold_until: 0,
-                raised: None,
+                raised: Raised::default(),
                 keys,
                 idle_states: 0,
                 claim: None,
@@ -68,9 +68,8 @@ impl Round {
                 stands_back: false,
             }
         });
-        let posted = || batch.iter().filter(|call| call.posted.is_some());
-        let (mut odds, puts) =
-            (round.sign.odds, posted().filter(|call| call.needs == Needs::Nothing).count());
+        let puts = batch.iter().filter(|call| call.posted.is_some() && call.needs == Needs::Nothing).count();
+        let mut odds = round.sign.odds;
         // New odds show in the posts of the third state from now.
         if state.rank.seq >= round.odds_hold_until {
             odds = (odds + (puts / PUTS_ENOUGH).max(1).ilog2() as u8)
@@ -78,9 +77,8 @@ impl Round {
             odds = odds.min(Sign::ODDS_MAX);
             round.odds_hold_until = state.rank.seq + if odds == round.sign.odds { 0 } else { 3 };
         }
-        let crowd = (posted().count() + 1).ilog2() as u8;
         (round.sign, round.spare_looks) =
-            (Sign { seq: state.rank.seq as u32, odds, crowd, ..Sign::default() }, SPARE_LOOKS);
+            (Sign { seq: state.rank.seq as u32, odds, ..Sign::default() }, SPARE_LOOKS);
         round.idle_states =
             if batch.iter().any(|call| call.is_effective()) { 0 } else { round.idle_states + 1 };
         let takes_turns = || batch.iter().any(|call| !call.origin.is_postable() && call.posted.is_none());
@@ -104,13 +102,15 @@ impl Round {
     /// Asks for the board, and queues a call so that there is a next batch.
     fn begin(mut self, step: &Step, state: Option<&State>, invites: bool) -> Option<Round> {
         let shared = self.shared.clone();
-        let (_, route) = step.meeting_place().filter(|_| !shared.outbox.closing.get())?;
+        (!shared.outbox.closing.get()).then_some(())?;
         let sign = Sign { second: step.context().unix_s() as u8, ..self.sign };
         let word = sign.to_word(self.bucket, step.partition().floor.plus(0));
-        let last = self.raised.take();
         // Writes that change nothing, as on a counter that has run out, are quicker as reads.
-        self.raised = (invites && self.idle_states < IDLE_STATES_MAX)
-            .then(|| Raised::renew(last, &route.lease, self.bucket, word));
+        if invites && self.idle_states < IDLE_STATES_MAX {
+            self.raised.renew(step, word);
+        } else {
+            self.raised = Raised::default();
+        }
         self.board = Some(Board::ask(step, state)?);
         (shared.run_again)(self.bucket, self.call());
         Some(self)

@@ -2,6 +2,8 @@
 
 mod in_pair;
 
+use std::rc::Rc;
+
 use fabric::{Flush, Link, Ticket};
 use layout::{Entry, Head, Header, Parsed, PostLog, Slot, State, Summary, Tier, ViewHistory};
 use protocol::post::Log;
@@ -13,10 +15,11 @@ use super::sequel::{Copying, Sequel};
 use crate::agreement::twin::{Identity, Inquiry};
 use crate::agreement::write::{Proposal, is_stale};
 use crate::node::heap::Demand;
+use crate::node::lease::Lease;
 use crate::node::slowness::Delay;
 use crate::space::Earmark;
 use crate::step::Blobs;
-use crate::step::claim::Claims;
+use crate::step::claim::{Claims, meeting_places};
 use crate::step::cut;
 use crate::step::inherit::Legacy;
 use crate::step::place::{Staging, room_for_swap};
@@ -99,12 +102,12 @@ impl<'a> Flat<'a> {
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
     pub fn ask_claims(&self) -> Claims {
-        Claims::ask(self.lease(self.meeting_place()).clone(), self.bucket)
+        Claims::ask(self.meeting_leases(), self.bucket)
     }
 
-    /// See [`Step::meeting_place`](crate::Step::meeting_place).
-    pub fn meeting_place(&self) -> Replica {
-        self.first_from(self.group.primary(Default::default()))
+    /// See [`Step::meeting_leases`](crate::Step::meeting_leases).
+    pub fn meeting_leases(&self) -> impl Iterator<Item = &'a Rc<Lease>> {
+        meeting_places(self.group, self.replicas()).map(|replica| self.lease(replica))
     }
 
     /// What a step can go on from.
