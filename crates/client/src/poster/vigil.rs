@@ -49,7 +49,8 @@ impl Vigil {
     pub fn judge(&mut self, context: &Context, sight: Sight) -> Verdict {
         let Sight { head, is_up, bequeathed, asked_at, heard_at } = sight;
         let has_moved = self.head.replace(head).is_some_and(|last| last != head);
-        let has_heir = std::mem::replace(&mut self.bequeathed, bequeathed) != bequeathed && bequeathed.is_some();
+        let has_heir =
+            std::mem::replace(&mut self.bequeathed, bequeathed) != bequeathed && bequeathed.is_some();
         if has_moved || has_heir {
             self.moved_at = heard_at;
         }
@@ -59,9 +60,11 @@ impl Vigil {
         // This box may have a longer queue than most.
         let round_trip = context.round_trip.get().max(heard_at - asked_at);
         let since = |time: Time| -> Duration { asked_at.saturating_sub(time) };
-        let is_left = bequeathed.is_none() && since(self.up_at.max(self.moved_at)) >= round_trip * LEFT_ROUND_TRIPS;
+        let is_left =
+            bequeathed.is_none() && since(self.up_at.max(self.moved_at)) >= round_trip * LEFT_ROUND_TRIPS;
         // Its server also needs time to compute.
-        let is_still = since(self.moved_at) > (round_trip * STILL_ROUND_TRIPS).max(context.timing.suspect_after);
+        let is_still =
+            since(self.moved_at) > (round_trip * STILL_ROUND_TRIPS).max(context.timing.suspect_after);
         if (has_moved && is_up) || has_heir {
             Verdict::Served
         } else if (is_left && !is_up) || is_still {

@@ -70,7 +70,9 @@ impl Rivals {
             shared.hot.note_loss(bucket);
             shared.hot.note_rival(context, bucket);
             // The winner reads the board.
-            let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| posted.zeal.get() != Zeal::Insists);
+            let yields = |call: &&Rc<Call>| {
+                call.posted.as_ref().is_some_and(|posted| posted.zeal.get() != Zeal::Insists)
+            };
             batch
                 .iter()
                 .filter(yields)

@@ -70,7 +70,8 @@ impl Step {
 
     /// The two boxes on which this server meets the bucket's other writers. Any other server uses at least one of them.
     pub fn meeting_places(&self) -> impl Iterator<Item = (Replica, &Route)> {
-        meeting_places(self.group(), self.willing()).filter_map(|replica| Some((replica, self.route(replica).ok()?)))
+        meeting_places(self.group(), self.willing())
+            .filter_map(|replica| Some((replica, self.route(replica).ok()?)))
     }
 
     /// The leases on its [meeting places](Step::meeting_places).
@@ -88,7 +89,11 @@ impl Claims {
         let hash = (subject.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let ask = |lease: &Rc<Lease>| {
             let address = Scratch::of(lease.link.greeting()).claims;
-            Table { answer: lease.link.read(address, Scratch::CLAIM_WORDS * 8, Flush::No), lease: lease.clone(), hash }
+            Table {
+                answer: lease.link.read(address, Scratch::CLAIM_WORDS * 8, Flush::No),
+                lease: lease.clone(),
+                hash,
+            }
         };
         Claims(leases.map(ask).collect())
     }

@@ -76,7 +76,13 @@ pub fn letter_bytes(lease: &Lease) -> usize {
 
 impl Lanes {
     /// Waits until the lane has such room, and none of its other letters is on the bucket's board.
-    pub async fn reserve(&self, host: &dyn Host, lease: &Rc<Lease>, bucket: Bucket, bytes: usize) -> Envelope {
+    pub async fn reserve(
+        &self,
+        host: &dyn Host,
+        lease: &Rc<Lease>,
+        bucket: Bucket,
+        bytes: usize,
+    ) -> Envelope {
         let office = office(lease);
         let flag = office.board(bucket).start + u64::from(lease.pass.slot);
         loop {

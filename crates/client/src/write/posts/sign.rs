@@ -65,7 +65,8 @@ impl Awaited {
 
 impl Glance {
     pub fn ask<'a>(leases: impl IntoIterator<Item = &'a Rc<Lease>>, bucket: Bucket) -> Glance {
-        let ask = |lease: &Rc<Lease>| (lease.clone(), lease.link.read(office(lease).sign(bucket), 8, Flush::No));
+        let ask =
+            |lease: &Rc<Lease>| (lease.clone(), lease.link.read(office(lease).sign(bucket), 8, Flush::No));
         Glance(leases.into_iter().map(ask).collect())
     }
 
@@ -101,7 +102,8 @@ impl Glance {
     /// The recent signs of this bucket.
     #[inline]
     fn signs(&self, context: &Context, bucket: Bucket, floor: u64) -> impl Iterator<Item = (BoxId, Sign)> {
-        self.words().filter_map(move |(lease, word)| Some((lease.box_id, recent(context, bucket, floor, word)?)))
+        self.words()
+            .filter_map(move |(lease, word)| Some((lease.box_id, recent(context, bucket, floor, word)?)))
     }
 
     #[inline]
@@ -112,7 +114,8 @@ impl Glance {
     /// `None` unless it shows a sign for about the state of `summary`.
     #[inline]
     pub fn served(&self, context: &Context, bucket: Bucket, floor: u64, summary: &Summary) -> Option<Served> {
-        let mut signs = self.signs(context, bucket, floor).filter(|(_, sign)| !sign.is_wish && summary.read_record);
+        let mut signs =
+            self.signs(context, bucket, floor).filter(|(_, sign)| !sign.is_wish && summary.read_record);
         signs.find_map(|(place, sign)| {
             let ahead = sign.seq.wrapping_sub(summary.rank().seq as u32).cast_signed();
             let seq = summary.rank().seq + ahead.max(0) as u64;
@@ -124,7 +127,12 @@ impl Glance {
     pub fn wish(&self, context: &Context, bucket: Bucket, floor: u64) {
         for (lease, seen) in self.words() {
             if !recent(context, bucket, floor, seen).is_some_and(|sign| sign.is_wish) {
-                lease.link.cas(office(lease).sign(bucket), seen, wish(context).to_word(bucket, floor), Flush::No);
+                lease.link.cas(
+                    office(lease).sign(bucket),
+                    seen,
+                    wish(context).to_word(bucket, floor),
+                    Flush::No,
+                );
             }
         }
     }
@@ -146,7 +154,8 @@ impl Glance {
 impl Bid {
     /// Whether no other server has spoken for the bucket meanwhile. The word may be one that a busy bucket shares.
     pub fn has_won(&self, bucket: Bucket, floor: u64) -> bool {
-        word_in(&self.found).is_some_and(|found| found == self.seen || Sign::from_word(found, bucket, floor).is_none())
+        word_in(&self.found)
+            .is_some_and(|found| found == self.seen || Sign::from_word(found, bucket, floor).is_none())
     }
 }
 

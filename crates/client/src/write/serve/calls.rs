@@ -23,7 +23,8 @@ pub fn own(
     withdraws: bool,
     deadline: Time,
 ) -> Rc<Call> {
-    let (call, is_in_place) = call(shared, letter, place, sender, None, deadline).expect("it wrote the letter");
+    let (call, is_in_place) =
+        call(shared, letter, place, sender, None, deadline).expect("it wrote the letter");
     call.posted.iter().filter(|_| withdraws || !is_in_place).for_each(|posted| posted.withdraw());
     Rc::new(call)
 }

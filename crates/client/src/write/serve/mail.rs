@@ -79,9 +79,13 @@ impl Board {
     /// A box that is late shows none.
     pub async fn ask_for_letters(mut self, step: &Step) -> Mail {
         let context = step.context();
-        context.host.timeout(context.patience(), join_all(self.panels.iter_mut().map(Panel::ask_for_letters))).await;
+        context
+            .host
+            .timeout(context.patience(), join_all(self.panels.iter_mut().map(Panel::ask_for_letters)))
+            .await;
         let mut with_letters = self.panels.iter().filter(|panel| !panel.cells.is_empty());
-        let is_same = |panel: &Panel| step.route(panel.replica).is_ok_and(|it| Rc::ptr_eq(&it.lease, &panel.lease));
+        let is_same =
+            |panel: &Panel| step.route(panel.replica).is_ok_and(|it| Rc::ptr_eq(&it.lease, &panel.lease));
         let check = match (step.judge(Heard::read), with_letters.next(), with_letters.next()) {
             (Ok(Read::Committed(rank)), Some(panel), None) if is_same(panel) => {
                 Some((rank, (panel.replica, panel.lease.ask_for_clocks())))
