@@ -9,8 +9,9 @@
 //! reply      value 8 | seq 7, code 1 | checksum 8
 //! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and heirs 1 | seq 4
 //! thanks     number 8 | checksum 8                                      one for each lease slot
-//! log        receipts 2 | overwritten 2 | last used 4 | since 8 | receipts
+//! log        rows 2 | overwritten 2 | last used 4 | since 8 | counters and receipts
 //! receipt    pen 8 | seq 8 | value 8 | number 4 | slot 2 | code 1 | second 1
+//! counter    key 8 | overwritten 8 | zero 16                            no post has the number zero
 //! ```
 //!
 //! The pen of an order is its letter's, plus its place there. A log counts the last overwrite back from the state after its own,
@@ -19,6 +20,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use protocol::give_up::Counter;
 use protocol::post::{Log, Post, Receipt};
 
 use crate::bits::{checksum, checksum_words, words};
@@ -65,11 +67,14 @@ impl PostLog {
 
     /// For the state with this `seq`. An overwrite that is too long ago is moved forward, beyond any post's window still.
     pub(crate) fn encode(&self, seq: u64, out: &mut Vec<u8>) {
-        out.put_u16_le(self.log.receipts.len() as u16);
+        out.put_u16_le(self.log.rows() as u16);
         let distance = seq.saturating_sub(self.log.overwritten).saturating_add(1);
         out.put_u16_le(if self.log.overwritten == 0 { 0 } else { distance.try_into().unwrap_or(u16::MAX) });
         out.put_u32_le(self.used_at_s);
         out.put_u64_le(self.log.since);
+        for &Counter { key, overwritten } in &self.log.counters {
+            out.extend_from_slice([key, overwritten, 0, 0].map(u64::to_le_bytes).as_flattened());
+        }
         for &Receipt { pen, number, seq, body: Slip { outcome, slot, second } } in &self.log.receipts {
             out.extend_from_slice([pen, seq, outcome.value as u64].map(u64::to_le_bytes).as_flattened());
             out.put_u32_le(number);
@@ -89,7 +94,10 @@ impl PostLog {
             let body = Slip { outcome: Outcome { code, value }, slot, second: bytes.get_u8() };
             Receipt { pen, number, seq, body }
         };
-        PostLog { log: Log { since, overwritten, receipts: (0..count).map(receipt).collect() }, used_at_s }
+        let mut receipts = Vec::from_iter((0..count).map(receipt));
+        let counters = receipts.extract_if(.., |it| it.number == 0);
+        let counters = counters.map(|it| Counter { key: it.pen, overwritten: it.seq }).collect();
+        PostLog { log: Log { since, overwritten, counters, receipts }, used_at_s }
     }
 }
 

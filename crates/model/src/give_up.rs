@@ -3,7 +3,7 @@
 //!
 //! The primary holds a chain of states, of which only the last may lack its commit. A change of view drops that one. The
 //! older write swaps or is posted, and either may be on its way for any time. Other servers serve posts, write other keys
-//! of the bucket, and open and drop the log. Once the later call has been answered, the key must be as that has left it.
+//! of the bucket, open and drop the log, and have it tell the key apart or cease to. Once the later call has been answered, the key must be as that has left it.
 
 use protocol::give_up::{has_outrun, may_absorb};
 use protocol::guard::{Guard, Next, Run};
@@ -14,6 +14,8 @@ use stateright::{Model, Property};
 use crate::verdict::{self, GOAL, SAFE, Verdict};
 
 const STATES_MAX: usize = 6;
+const KEY: u64 = 1;
+const OTHER_KEY: u64 = 2;
 
 /// What a search does without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,8 @@ enum Omission {
     Superseding,
     /// It answers from any later state, whatever the log says.
     MindingPosts,
+    /// It takes an overwrite of another key for enough, though the log tells the two apart.
+    MindingCounters,
     /// A post is applied after an overwrite.
     Declining,
     /// A put is absorbed by any that was not committed when it began.
@@ -84,6 +88,7 @@ enum Action {
     /// Such a state overwrites nothing.
     AddToOtherKey,
     OpenOrDropLog,
+    TellApartOrCease,
     PutByOther,
     SendSwap,
     SendPost,
@@ -121,10 +126,10 @@ impl World {
         Some(())
     }
 
-    fn overwrite(&mut self, value: Value, blind: bool) -> Option<()> {
+    fn overwrite(&mut self, key: u64, value: Value, blind: bool) -> Option<()> {
         self.swap(|state, seq| {
             (state.value, state.blind) = (value, blind);
-            state.log.iter_mut().for_each(|log| log.note_overwrite(seq));
+            state.log.iter_mut().for_each(|log| log.note_overwrite(seq, |it| it == key));
             Some(())
         })
     }
@@ -134,12 +139,12 @@ impl Omission {
     fn land(self, world: &mut World) -> Option<()> {
         match world.older {
             Older::Swap { base } if base == world.top() && base.view == world.view => {
-                world.overwrite(Value::Older, true)
+                world.overwrite(KEY, Value::Older, true)
             }
             Older::Posted(post) => world.swap(|state, seq| {
                 (post.standing(seq, state.log.as_ref()) == Standing::Due).then_some(())?;
                 let log = state.log.as_mut()?;
-                if !log.has_overtaken(post) || self == Omission::Declining {
+                if !log.has_overtaken(post, KEY) || self == Omission::Declining {
                     state.value = Value::Older;
                 }
                 log.serve(seq, post, ());
@@ -152,12 +157,14 @@ impl Omission {
     fn run(self, world: &mut World) -> Option<()> {
         let (Later { leaves, ceiling, .. }, base) = (world.later, world.latest());
         let log = base.log.as_ref().filter(|_| self != Omission::MindingPosts);
-        let must_supersede = !has_outrun(base.rank, log, ceiling) && self != Omission::Superseding;
+        let key = if self == Omission::MindingCounters { OTHER_KEY } else { KEY };
+        let must_supersede =
+            !has_outrun(base.rank, log, ceiling, [key].into_iter()) && self != Omission::Superseding;
         let has_changed = leaves == Value::Newer || base.value != leaves;
         if (Run { has_changed, must_supersede, ..Run::default() }).next(Guard::Absent) == Next::Answer {
             world.later.is_answered = true;
         } else {
-            world.overwrite(leaves, leaves == Value::Newer)?;
+            world.overwrite(KEY, leaves, leaves == Value::Newer)?;
             world.later.own = Some(world.top());
         }
         Some(())
@@ -173,13 +180,20 @@ impl Omission {
                 world.chain.truncate(world.committed);
                 world.view.number = 1;
             }
-            Action::WriteOtherKey => world.overwrite(world.latest().value, false)?,
+            Action::WriteOtherKey => world.overwrite(OTHER_KEY, world.latest().value, false)?,
             Action::AddToOtherKey => world.swap(|_, _| Some(()))?,
             Action::OpenOrDropLog => world.swap(|state, seq| {
                 state.log = state.log.is_none().then(|| Log::open(seq));
                 Some(())
             })?,
-            Action::PutByOther => world.overwrite(Value::Newer, true)?,
+            Action::TellApartOrCease => world.swap(|state, _| {
+                let log = state.log.as_mut()?;
+                if log.counters.pop().is_none() {
+                    log.tell_apart(KEY, usize::MAX);
+                }
+                Some(())
+            })?,
+            Action::PutByOther => world.overwrite(KEY, Value::Newer, true)?,
             Action::SendSwap if may_send => world.older = Older::Swap { base: world.latest().rank },
             // A sign may name a state that has only won its race.
             Action::SendPost if may_send => {
@@ -224,7 +238,7 @@ impl Model for Omission {
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Commit, ChangeView, WriteOtherKey, AddToOtherKey, OpenOrDropLog, PutByOther]);
-        actions.extend([SendSwap, SendPost, Land, Run, BeAbsorbed, HearOfCommit]);
+        actions.extend([TellApartOrCease, SendSwap, SendPost, Land, Run, BeAbsorbed, HearOfCommit]);
         actions.extend([false, true].map(|hears_primary| Begin { hears_primary }));
     }
 
@@ -262,8 +276,13 @@ fn no_write_that_was_given_up_lands_over_a_later_call() {
 
 #[test]
 fn each_rule_about_given_up_writes_is_needed() {
-    for omission in [Omission::Superseding, Omission::MindingPosts, Omission::Declining, Omission::LaterBase]
-    {
+    for omission in [
+        Omission::Superseding,
+        Omission::MindingPosts,
+        Omission::MindingCounters,
+        Omission::Declining,
+        Omission::LaterBase,
+    ] {
         assert_eq!(exhaust(omission), Verdict::Broken(LandedOverLaterCall), "{omission:?}");
     }
 }

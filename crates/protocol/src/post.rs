@@ -11,6 +11,8 @@
 //! A state without a log tells nothing, and the next applies no post. So any writer may drop the log, at the price of
 //! outcomes that are unknown. The author believes only a committed state, or a server that has seen one.
 
+use crate::give_up::Counter;
+
 /// How many states may apply a post. Fewer would have posts come too late, and more would keep receipts for longer.
 pub const WINDOW: u64 = 8;
 
@@ -45,6 +47,8 @@ pub struct Log<T> {
     pub since: u64,
     /// No state after this seq has [overwritten](Log::note_overwrite) a key.
     pub overwritten: u64,
+    /// The keys of which it knows better, the oldest first.
+    pub counters: Vec<Counter>,
     /// No two have the same pen.
     pub receipts: Vec<Receipt<T>>,
 }
@@ -90,12 +94,17 @@ impl<T> Receipt<T> {
 impl<T> Log<T> {
     /// For the state after `seq`, which has no log.
     pub fn open(seq: u64) -> Log<T> {
-        Log { since: seq, overwritten: seq + 1, receipts: Vec::new() }
+        Log { since: seq, overwritten: seq + 1, counters: Vec::new(), receipts: Vec::new() }
     }
 
-    /// Whether a receipt for `post` would leave it with at most `receipts_max`.
-    pub fn has_room(&self, post: Post, receipts_max: usize) -> bool {
-        self.receipts.len() < receipts_max || self.receipts.iter().any(|it| it.pen == post.pen)
+    /// Its receipts and its counters, which take as much room.
+    pub fn rows(&self) -> usize {
+        self.receipts.len() + self.counters.len()
+    }
+
+    /// Whether a receipt for `post` would leave it with at most `rows_max`.
+    pub fn has_room(&self, post: Post, rows_max: usize) -> bool {
+        self.rows() < rows_max || self.receipts.iter().any(|it| it.pen == post.pen)
     }
 
     /// For the state after `seq`, which deals with a post that is [due](Standing::Due).

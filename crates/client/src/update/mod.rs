@@ -166,7 +166,7 @@ pub struct Update {
     tag_keys_max: usize,
     /// Present while a caller's change runs that has outlying keys.
     naming: Option<Rc<Naming>>,
-    keys: Keys,
+    pub(crate) keys: Keys,
     full: bool,
     run: Result<bool, Error>,
     /// The space that the running call's changes may use.

@@ -7,6 +7,7 @@ use layout::{
 };
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
+use protocol::give_up::Counter;
 use protocol::post::{Log, Receipt};
 use protocol::{Generation, Mark, Rank, Replica, View, Vote};
 
@@ -136,15 +137,18 @@ fn post_log() -> impl Strategy<Value = PostLog> {
     let receipt = any::<([u64; 3], u32, u16, [u8; 2])>().prop_map(
         |([pen, seq, value], number, slot, [code, second])| Receipt {
             pen,
-            number,
+            number: number.max(1),
             seq,
             body: Slip { outcome: Outcome { code, value: value as i64 }, slot, second },
         },
     );
-    (vec(receipt, 0..4), any::<(u64, u32)>()).prop_map(|(receipts, (since, used_at_s))| PostLog {
-        log: Log { since, overwritten: 0, receipts },
-        used_at_s,
-    })
+    let counter = any::<[u64; 2]>().prop_map(|[key, overwritten]| Counter { key, overwritten });
+    (vec(counter, 0..2), vec(receipt, 0..4), any::<(u64, u32)>()).prop_map(
+        |(counters, receipts, (since, used_at_s))| PostLog {
+            log: Log { since, overwritten: 0, counters, receipts },
+            used_at_s,
+        },
+    )
 }
 
 pub fn header() -> impl Strategy<Value = Header> {

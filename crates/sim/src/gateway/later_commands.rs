@@ -230,6 +230,29 @@ fn no_increment_that_was_posted_is_added_to_a_counter_that_was_reset_after_its_c
     });
 }
 
+/// One gateway keeps setting another key of the tag, and serves the other's increments. Those race only if they are declined.
+#[test]
+fn posted_increments_are_not_declined_for_overwrites_of_a_neighbour() {
+    play(1, async |scene: Scene| {
+        let (world, counted) = (&scene.pool.world, Cell::new(0));
+        scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        let end = world.now() + ms(2000);
+        let caller = async |number: usize| {
+            let (mut client, counts) = (scene.dial_thread(usize::from(number == 0)), number == 0);
+            while world.now() < end {
+                let command = if counts { "INCR {row}sold" } else { "SET {row}seat held" };
+                let reply = client.pipeline(&[command.into()]).await.remove(0);
+                assert!(!reply.starts_with('-'), "{command} is answered {reply}");
+                counted.update(|count| count + usize::from(counts));
+            }
+        };
+        join_all((0..11).map(caller)).await;
+        eprintln!("COUNTED {}", counted.get());
+        assert!(counted.get() > 100, "only {} increments in 1,600 round trips", counted.get());
+        Ok(())
+    });
+}
+
 /// Such commands write their bucket, and the witness of an absent key is its bucket's last change.
 #[test]
 fn commands_that_change_nothing_spare_the_watchers_of_an_absent_key() {

@@ -1,11 +1,11 @@
 //! Running posts in a state, and keeping its log. [`protocol::post`] decides.
 
-use layout::{PostLog, Slip, State};
+use layout::{Fingerprint, PostLog, Slip, State};
 use protocol::post::{Log, Receipt, Standing};
 use replica::Step;
 
 use crate::shared::Shared;
-use crate::update::{Change, Update};
+use crate::update::{Change, Needs, Update};
 use crate::write::call::{Call, Origin};
 use crate::write::posts::order::Outcome;
 
@@ -57,12 +57,12 @@ impl Logbook {
         {
             return false;
         }
-        let receipts_max = PostLog::receipts_max(step.geometry());
+        let (receipts_max, Fingerprint(key)) = (PostLog::receipts_max(step.geometry()), call.keys[0].1);
         let is_due = posted.judge(step, self.seq, self.posts.as_deref()) == Standing::Due;
         if let Some(posts) =
             self.posts.as_mut().filter(|it| is_due && it.log.has_room(posted.post, receipts_max))
         {
-            let is_overtaken = posted.may_be_given_up && posts.log.has_overtaken(posted.post);
+            let is_overtaken = posted.may_be_given_up && posts.log.has_overtaken(posted.post, key);
             let runs = !posted.is_withdrawn()
                 && !is_overtaken
                 && !context.clock.now().has_passed(Some(posted.deadline_ms));
@@ -70,13 +70,16 @@ impl Logbook {
                 posted.note_outcome(Outcome::Declined);
             }
             if runs && update.has_overwritten() {
-                posts.log.note_overwrite(self.seq);
+                posts.log.note_overwrite(self.seq, |key| may_touch(call, key));
             }
             posts.used_at_s = context.unix_s();
             let outcome = posted.outcome().to_layout();
             let slip = Slip { outcome, slot: posted.sender.0, second: posts.used_at_s as u8 };
             posts.log.serve(self.seq, posted.post, slip);
             posted.note_served(slip, self.seq + 1);
+            if is_overtaken {
+                posts.log.tell_apart(key, receipts_max);
+            }
         } else if call.origin == Origin::Mail && !is_due {
             return false;
         }
@@ -87,9 +90,9 @@ impl Logbook {
 
     /// Comes after each call that is no post.
     #[inline]
-    pub fn note_run(&mut self, update: &Update) {
+    pub fn note_run(&mut self, update: &Update, call: &Call) {
         if let Some(posts) = self.posts.as_mut().filter(|_| update.has_overwritten()) {
-            posts.log.note_overwrite(self.seq);
+            posts.log.note_overwrite(self.seq, |key| may_touch(call, key));
         }
     }
 
@@ -102,4 +105,10 @@ impl Logbook {
         }
         self.posts.filter(|posts| !replica::register::is_spent(shared.context(), posts))
     }
+}
+
+/// A call that deals with intents may also move keys that it does not name.
+fn may_touch(call: &Call, key: u64) -> bool {
+    matches!(call.needs, Needs::Intents { .. } | Needs::AllNotes)
+        || call.keys.iter().any(|(_, named)| named.0 == key)
 }
