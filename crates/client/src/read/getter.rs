@@ -15,7 +15,7 @@ use foldhash::fast::FixedState;
 use layout::{BoxId, Bucket, Fingerprint};
 use protocol::{Replica, Timeline};
 use replica::Era;
-use replica::register::{Flat, Latest};
+use replica::register::{Allowance, Flat, Latest};
 use smallvec::SmallVec;
 
 use crate::read::quick_get::{AtHand, QuickGet};
@@ -61,6 +61,7 @@ struct Row<T> {
     era: Rc<Era>,
     bucket: Bucket,
     fingerprint: Fingerprint,
+    allowance: Allowance,
     slots: [Ticket; 3],
     /// A check of the clock that has gone with the look, and a time before it was sent.
     check: Option<(Ticket, Time)>,
@@ -97,12 +98,12 @@ impl<T: Copy + 'static> Getter<T> {
         }
     }
 
-    fn send_look(&self, shared: &Rc<Shared>, mut get: Get, caller: T) -> Option<()> {
+    fn send_look(&self, shared: &Rc<Shared>, get: Get, caller: T) -> Option<()> {
         (get.key.len() <= KEY_BYTES_MAX && !shared.knows_of_leaving(&get.key)).then_some(())?;
         let (server, era) = (shared.admit_owned()?, shared.node.era());
         let (bucket, fingerprint) = era.map.locate(&get.key);
         let flat = Flat::begin(&shared.node, &era, bucket, get.deadline)?;
-        get.deadline = flat.deadline();
+        let allowance = flat.allowance();
         let slots =
             flat.ask(|link, address, length, flush| shared.same_reads.read(link, address, length, flush));
         let check = shared
@@ -118,7 +119,7 @@ impl<T: Copy + 'static> Getter<T> {
         if lanes[lane].is_empty() {
             self.wake();
         }
-        lanes[lane].push_back(Row { caller, get, server, era, bucket, fingerprint, slots, check });
+        lanes[lane].push_back(Row { caller, get, server, era, bucket, fingerprint, allowance, slots, check });
         Some(())
     }
 
@@ -168,7 +169,7 @@ impl<T: Copy + 'static> Getter<T> {
 impl<T> Row<T> {
     /// It has all three replicas, so what its first look shows needs no [confirming](Flat::confirm).
     fn flat(&self) -> Option<Flat<'_>> {
-        Flat::begin(&self.server.0.node, &self.era, self.bucket, self.get.deadline)
+        Flat::resume(&self.server.0.node, &self.era, self.bucket, self.allowance)
     }
 
     fn quick(&self) -> QuickGet<'_> {

@@ -7,4 +7,5 @@ pub(crate) mod known_heads;
 pub(crate) mod large_reads;
 pub(crate) mod quick_get;
 pub(crate) mod same_reads;
+pub(crate) mod shared_steps;
 pub(crate) mod watermark;

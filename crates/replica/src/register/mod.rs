@@ -26,7 +26,7 @@ pub use protocol::Fate;
 use protocol::Rank;
 
 pub use self::base::{Base, is_unsettled, settle};
-pub use self::flat::{Flat, FlatWrite, Latest, Raced, Sequel};
+pub use self::flat::{Allowance, Flat, FlatWrite, Latest, Raced, Sequel};
 pub use self::inspect::{false_notes, has_odd_note, is_refused};
 pub use self::known::{Hints, ceiling, committed_summaries, highest_committed, known_committed};
 pub use self::mend::{mend_notes, overwrite, raise, resume_overwrite, tend};

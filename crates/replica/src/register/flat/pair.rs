@@ -11,7 +11,7 @@ use layout::{Array, Header, Parsed, SLOT_BYTES, Slot};
 use protocol::{Evidence, Lack, Name, Notes, PerReplica, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
-use super::{Flat, LOOKS_MAX, Latest, Site};
+use super::{Flat, Latest, Site};
 use crate::agreement::secured::is_secure;
 use crate::agreement::twin::Identity;
 use crate::node::slowness::Delay;
@@ -19,6 +19,9 @@ use crate::node::standing::Round;
 use crate::register::Committed;
 use crate::step::note_word::{self, Changing, Reads};
 use crate::step::{Words, cut};
+
+/// A get leaves a write that is under way to a step once it has looked this often.
+const LOOKS_MAX: usize = 6;
 
 /// What a call knows of its two replicas, besides their slots.
 pub(super) struct Pair {
@@ -191,8 +194,8 @@ impl<'a> Flat<'a> {
         for (replica, round) in self.pair.as_ref()?.replicas.into_iter().zip(rounds) {
             let lease = self.lease(replica);
             let outcome = poll_fn(|task| match round.outcome() {
-                None if lease.is_prompt() && lease.context.tick_at.get() < self.deadline => {
-                    lease.nudge_by(self.deadline);
+                None if lease.is_prompt() && lease.context.tick_at.get() < self.deadline() => {
+                    lease.nudge_by(self.deadline());
                     round.subscribe(task.waker());
                     Poll::Pending
                 }
