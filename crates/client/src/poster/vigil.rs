@@ -64,7 +64,7 @@ impl Vigil {
             bequeathed.is_none() && since(self.up_at.max(self.moved_at)) >= round_trip * LEFT_ROUND_TRIPS;
         // Its server also needs time to compute.
         let is_still =
-            since(self.moved_at) > (round_trip * STILL_ROUND_TRIPS).max(context.timing.suspect_after);
+            since(self.moved_at) > (round_trip * (STILL_ROUND_TRIPS + crate::tr("still"))).max(context.timing.suspect_after);
         if (has_moved && is_up) || has_heir {
             Verdict::Served
         } else if (is_left && !is_up) || is_still {

@@ -76,6 +76,8 @@ pub struct Heap {
     /// How much to hold, and how much of that can be used before the next refill is due.
     pub target_bytes: u64,
     pub budget_bytes: i64,
+    /// The budget as the last refill left it.
+    pub granted_bytes: i64,
     pub largest_recent_bytes: u32,
     pub refills: u64,
     pub refilled_at: Time,

@@ -110,7 +110,7 @@ impl Lease {
             let heap = &mut *self.heap.borrow_mut();
             let stock_bytes = heap.stock_bytes();
             heap.budget_bytes = stock_bytes.saturating_sub(target_bytes / 2).max(stock_bytes / 2) as i64;
-            heap.refilled_at = self.context.host.now();
+            (heap.granted_bytes, heap.refilled_at) = (heap.budget_bytes, self.context.host.now());
             (heap.used_at, heap.looked_at) = (heap.refilled_at, looked_at);
             for &tier in tiers {
                 let room_bytes = heap.room_bytes(tier);
@@ -140,7 +140,11 @@ impl Lease {
     fn retarget(&self) -> (u64, u64) {
         let period = REFILL_PERIOD.max(self.context.round_trip.get() * REFILL_ROUND_TRIPS);
         let mut heap = self.heap.borrow_mut();
-        let target = match self.context.host.now().saturating_sub(heap.refilled_at) {
+        // Segments come whole, so a refill may have brought several times the target. Only that is left for the next to outlast.
+        let used_bytes = (heap.granted_bytes - heap.budget_bytes).max(1);
+        static STOCK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRY").is_ok_and(|it| it.contains("stock=1")));
+        let share = if *STOCK { (heap.target_bytes as f64 / used_bytes as f64).min(1.0) } else { 1.0 };
+        let target = match self.context.host.now().saturating_sub(heap.refilled_at).mul_f64(share) {
             lasted if lasted < period / 2 => heap.target_bytes * 2,
             lasted if lasted > period * 2 => heap.target_bytes / 2,
             _ => heap.target_bytes,

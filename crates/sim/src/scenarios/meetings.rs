@@ -100,3 +100,14 @@ fn posts_wait_only_some_round_trips_for_a_server_that_has_stopped() {
         Ok(())
     });
 }
+
+#[test]
+fn tr_run() {
+    use clap::Parser;
+    let Ok(flags) = std::env::var("FLAGS") else { return };
+    match flags.split(' ').next().unwrap() {
+        "crowd" => println!("{}", crate::crowd::Crowd::parse_from(flags.split(' ')).gather().unwrap()),
+        "rush" => println!("{}", crate::rush::Rush::parse_from(flags.split(' ')).gather().unwrap()),
+        _ => println!("{}", crate::stampede::Stampede::parse_from(flags.split(' ')).gather().unwrap()),
+    }
+}

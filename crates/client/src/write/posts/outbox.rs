@@ -28,6 +28,7 @@ pub struct Outbox {
     pub slowness: Cell<Duration>,
     /// How long its letters usually wait.
     pub usual: Cell<Duration>,
+    pub mean: Cell<Duration>,
     /// The server makes no more states for the sake of others' posts alone.
     pub closing: Cell<bool>,
 }
