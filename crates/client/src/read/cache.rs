@@ -1,7 +1,7 @@
 //! A speed-up: values of committed states, by key. An entry is used only when a quorum has just shown its rank,
 //! and no two states have one rank while a server keeps [its leases](replica::Era::claims). So the cache saves a round trip, and can never make an answer stale.
 //!
-//! A server that shares its keys with many others keeps only what it has met twice. One that is their home keeps all
+//! A server that shares its keys with many others keeps only what it has met twice, or in a crowded bucket. One that is their home keeps all
 //! that it reads, and what it writes: it is **eager**.
 
 use std::cell::{Cell, RefCell};
@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use bytes::Bytes;
 use fabric::Time;
 use foldhash::fast::FixedState;
-use layout::{Blob, Bucket, Entry, Fingerprint, Role, intent_on};
+use layout::{Blob, Bucket, Entry, Fingerprint, Role, Summary, intent_on};
 use protocol::Rank;
 use quick_cache::Weighter;
 use quick_cache::unsync::DefaultLifecycle;
@@ -93,12 +93,18 @@ impl Cache {
         bucket.index.is_multiple_of(SAMPLE_ONE_IN) || self.unchanged.get() > 1 << 15
     }
 
-    /// Notes that a state was met. Returns whether it had been met before, and so is worth remembering.
+    /// A bucket whose writers have met has a log, and then many servers want each of its states.
     #[inline]
-    pub fn meet(&self, bucket: Bucket, rank: Rank) -> bool {
-        self.is_eager.get()
+    fn keeps_at_once(&self, summary: &Summary) -> bool {
+        self.is_eager.get() || summary.read_record
+    }
+
+    /// Notes that a state was met. Returns whether it is worth remembering.
+    #[inline]
+    pub fn meet(&self, bucket: Bucket, summary: &Summary) -> bool {
+        self.keeps_at_once(summary)
             || self.serves(bucket) && {
-                let (last, digest) = self.digest(bucket, rank);
+                let (last, digest) = self.digest(bucket, summary.rank());
                 last.replace(digest) == digest
             }
     }
@@ -115,8 +121,15 @@ impl Cache {
     }
 
     #[inline]
-    pub fn value(&self, era: &Era, bucket: Bucket, rank: Rank, fingerprint: Fingerprint) -> Option<Hit> {
-        (self.is_eager.get() || (self.serves(bucket) && self.has_met(bucket, rank))).then_some(())?;
+    pub fn value(
+        &self,
+        era: &Era,
+        bucket: Bucket,
+        summary: &Summary,
+        fingerprint: Fingerprint,
+    ) -> Option<Hit> {
+        let rank = summary.rank();
+        (self.keeps_at_once(summary) || (self.serves(bucket) && self.has_met(bucket, rank))).then_some(())?;
         let entries = self.entries.borrow();
         let is_wanted = |it: &&Cached| (it.claims, it.rank) == (era.claims, rank) && it.bucket == bucket;
         Some(entries.get(&fingerprint.0).filter(is_wanted)?.hit.clone())

@@ -64,7 +64,7 @@ struct Row<T> {
     allowance: Allowance,
     slots: [Ticket; 3],
     /// A check of the clock that has gone with the look, and a time before it was sent.
-    check: Option<(Ticket, Time)>,
+    check: Option<((Replica, Ticket), Time)>,
 }
 
 /// Makes gets for callers that are each named by a `T`.
@@ -109,7 +109,7 @@ impl<T: Copy + 'static> Getter<T> {
         let check = shared
             .reads_deadlines
             .asks()
-            .then(|| (flat.ask_clock(Replica::A).1, shared.context().tick_at.get()));
+            .then(|| (flat.ask_clock(Replica::A), shared.context().tick_at.get()));
         let boxes = [Replica::A, Replica::B, Replica::C].map(|replica| flat.lease(replica).box_id);
         let mut lanes = self.lanes.borrow_mut();
         let lane = *self.lane_of.borrow_mut().entry(boxes).or_insert_with(|| {
@@ -194,7 +194,7 @@ impl<T> Row<T> {
             return declined;
         }
         if let Some((check, _)) = &self.check
-            && ready!(pin!(flat.hear_clock((Replica::A, check.clone()))).poll(task)).is_none()
+            && ready!(pin!(flat.hear_clock(check.clone())).poll(task)).is_none()
         {
             return declined;
         }

@@ -229,6 +229,12 @@ impl Lease {
         ticket
     }
 
+    /// Such a read, if one has not left yet.
+    #[inline]
+    pub(crate) fn unsent_clocks(&self) -> Option<Ticket> {
+        self.link.ticket_if_unsent(&self.clocks.borrow()[0])
+    }
+
     /// Tells the node's clock of the answer, once.
     pub(crate) fn note_clocks(&self, ticket: &Ticket) {
         let [_, noted] = &mut *self.clocks.borrow_mut();

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use layout::{
-    Blob, Bucket, Entry, Extent, FULL_PERCENT, Geometry, Head, Header, Slot, State, Tier, room_for,
+    Blob, Bucket, Entry, Excerpt, Extent, FULL_PERCENT, Geometry, Head, Header, Slot, State, Tier, room_for,
 };
 use protocol::Replica;
 use smallvec::SmallVec;
@@ -211,6 +211,8 @@ impl Staging<'_> {
         let header_bytes = header.state.header_bytes();
         let may_inline = header.state.inlines();
         let is_passing = header.state.has_only_stamp() || header.state.posts.is_some();
+        // Gets can do without it, so it takes no room from a reserve.
+        let excerpt = Excerpt::of(&header.state).filter(|_| tier == Tier::Put);
         let entries = &mut header.state.entries;
         let has_hole = |bytes| lease.heap.borrow().has_hole(bytes, tier);
         let record_bytes = |first: &Entry| Head::round_up(header_bytes + first.extent().bytes as usize);
@@ -242,8 +244,12 @@ impl Staging<'_> {
         let external =
             entries.len() > usize::from(inline.is_some()) || entries.iter().any(Entry::is_in_pieces);
         let expires = is_passing || entries.iter().any(Entry::may_lapse);
-        let whole_bytes =
-            if inline.is_some() { record_bytes(&entries[0]) } else { Head::round_up(header_bytes) };
+        let filled_bytes = header_bytes + inline.as_ref().map_or(0, |_| entries[0].extent().bytes as usize);
+        let room_with =
+            |excerpt: Option<Excerpt>| Head::round_up(filled_bytes + excerpt.map_or(0, Excerpt::bytes));
+        let excerpt =
+            excerpt.filter(|&it| Head::can_name(room_with(Some(it))) && has_hole(room_with(Some(it))));
+        let whole_bytes = room_with(excerpt);
         let scattered = match inline.is_some() || has_hole(whole_bytes) {
             true => None,
             false => Some(lease.scatter(header_bytes, tier)?),
@@ -268,7 +274,16 @@ impl Staging<'_> {
             inline.iter().for_each(|stored| stored.append_to(out));
         };
         let Some(scattered) = scattered else {
-            lease.link.stage(address, length, encode);
+            let mut tail = None;
+            lease.link.stage(address, length, |out| {
+                encode(out);
+                tail =
+                    excerpt.map(|it| it.encode(self.geometry, self.bucket, head, &out[out.len() - length..]));
+            });
+            if let Some(tail) = tail {
+                let start = address + u64::from(bytes) - tail.len() as u64;
+                lease.link.stage(start, tail.len(), |out| out.extend_from_slice(&tail));
+            }
             return Some(head);
         };
         let mut encoded = Vec::with_capacity(length);
