@@ -17,59 +17,61 @@ use protocol::post::Log;
 use crate::bits::checksum;
 use crate::geometry::{Bucket, Geometry};
 use crate::post::PostLog;
-use crate::record::{FIXED_BYTES, Header, Parsed, State, header_checksum};
+use crate::record::{FIXED_BYTES, Header, Parsed, State, header_checksum, rest_bytes};
 
 const CHECKSUM_BYTES: usize = 8;
 
-/// Where a header's log ends, and where the header does.
+/// The lengths of a header, and of what comes behind its log.
 #[derive(Clone, Copy)]
 pub struct Excerpt {
-    log_end: usize,
     header_bytes: usize,
+    rest_bytes: usize,
 }
 
 impl Excerpt {
     /// Enough of a record to tell whether it should have an excerpt.
     pub const FRONT_BYTES: usize = FIXED_BYTES + 8;
 
-    /// `None` unless it saves a get a round trip and more bytes than it takes.
-    fn new(receipts: usize, header_bytes: usize) -> Option<Excerpt> {
-        let excerpt = Excerpt { log_end: FIXED_BYTES + PostLog::bytes_for(receipts), header_bytes };
-        (header_bytes > Header::GUESS_BYTES && excerpt.log_end > excerpt.bytes()).then_some(excerpt)
+    /// `None` unless it saves a get a round trip, and more bytes than it takes.
+    #[inline]
+    fn new(header_bytes: usize, rest_bytes: usize) -> Option<Excerpt> {
+        let (excerpt, log_bytes) =
+            (Excerpt { header_bytes, rest_bytes }, header_bytes - FIXED_BYTES - rest_bytes);
+        (header_bytes > Header::GUESS_BYTES && log_bytes > excerpt.bytes()).then_some(excerpt)
     }
 
     /// That of a new record.
     #[inline]
     pub fn of(state: &State) -> Option<Excerpt> {
-        Excerpt::new(state.posts.as_ref()?.log.receipts.len(), state.header_bytes())
+        let rest_bytes = rest_bytes(state.history.marks.len(), state.entries.len(), state.stamp.is_some());
+        Excerpt::new(state.header_bytes(), rest_bytes)
     }
 
     /// That which a record should have, by its `front`, which no checksum has vouched for yet.
     pub fn expected(front: &[u8]) -> Option<Excerpt> {
-        let front = front.get(..Excerpt::FRONT_BYTES)?;
-        Excerpt::new(Header::stated_receipts(front)?, Header::stated_bytes(front)?)
+        let (header_bytes, rest_bytes) = Header::stated_lengths(front.get(..Excerpt::FRONT_BYTES)?)?;
+        Excerpt::new(header_bytes, rest_bytes)
     }
 
     pub fn bytes(self) -> usize {
-        self.header_bytes - self.log_end + CHECKSUM_BYTES
+        self.rest_bytes + CHECKSUM_BYTES
     }
 
     /// For the `header` that has just been encoded.
     pub fn encode(self, geometry: &Geometry, bucket: Bucket, head: u64, header: &[u8]) -> Vec<u8> {
-        let rest = &header[self.log_end..self.header_bytes];
+        let rest = &header[self.header_bytes - self.rest_bytes..self.header_bytes];
         [rest, &excerpt_checksum(geometry, bucket, head, header, rest).to_le_bytes()].concat()
     }
 
-    /// The header, from the `front` that has been [expected](Excerpt::expected) to have this excerpt, and the `tail`. Its log has no
-    /// receipts and vouches for no state, so no writer can build on it.
+    /// The header, from the `front` that has been [expected](Excerpt::expected) to have this excerpt, and the `tail`. An empty log
+    /// stands in for its own, so it is only for readers.
     pub fn parse(self, geometry: &Geometry, bucket: Bucket, head: u64, front: &[u8], tail: &[u8]) -> Parsed {
         let Some(start) = tail.len().checked_sub(self.bytes()) else { return Parsed::Longer(self.bytes()) };
-        let (rest, sum) = tail[start..].split_at(self.bytes() - CHECKSUM_BYTES);
+        let (rest, sum) = tail[start..].split_at(self.rest_bytes);
         if sum != excerpt_checksum(geometry, bucket, head, front, rest).to_le_bytes() {
             return Parsed::Damaged;
         }
-        let log = Log { since: u64::MAX, overwritten: u64::MAX, receipts: Vec::new() };
-        Parsed::Sound(Header::decode(front, rest, |_, _| PostLog { log, used_at_s: 0 }))
+        Parsed::Sound(Header::decode(front, rest, |seq, _| PostLog { log: Log::open(seq), used_at_s: 0 }))
     }
 }
 

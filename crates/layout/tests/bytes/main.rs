@@ -3,6 +3,7 @@
 extern crate ppool_layout as layout;
 
 mod decoders;
+mod excerpts;
 mod flips;
 mod fuzz;
 mod labels;

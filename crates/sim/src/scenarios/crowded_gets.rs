@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use client::Server;
+use client::{Expiry, Server};
 use futures::future::try_join_all;
+use layout::Scratch;
 
 use super::answers::said;
+use super::excerpts::lengthen_log;
 use super::hot::{play_with_servers_on_seeds, server_of};
 use super::*;
 use crate::machine::{Process, Weather};
@@ -14,6 +16,7 @@ use crate::pool::Node;
 const ROUND_TRIP: Duration = ms(20);
 /// A value of this size is in parts, so each get of it needs a step.
 const LARGE_BYTES: usize = 6000;
+const SMALL_BYTES: usize = 700;
 
 /// The script gets a reader and a writer. Both have space at hand, and no era begins.
 fn play_far_away(
@@ -67,6 +70,10 @@ async fn stagger(
     try_join_all((0..count).map(late)).await.map(drop)
 }
 
+fn caller_of(node: &Node) -> Caller {
+    node.caller().expect("it has connected")
+}
+
 async fn holds(server: &Server, expected: &[u8]) -> Result<(), String> {
     require(said(server.get("seat").await)?.is_some_and(|it| it.value == expected), "a get has a wrong value")
 }
@@ -105,6 +112,7 @@ fn a_crowd_that_needs_steps_reads_its_value_a_few_times() {
 fn no_get_of_a_crowd_is_stale(value_bytes: usize) {
     play_far_away(async move |pool, reader, writer| {
         said(writer.put("seat", vec![0; value_bytes]).await)?;
+        lengthen_log(pool, &caller_of(reader), "seat", 20).await;
         let (last_done, reader) = (Cell::new(0), server_of(reader));
         let puts = async {
             for number in 1..=12 {
@@ -128,6 +136,11 @@ fn no_get_that_shares_steps_is_stale() {
     no_get_of_a_crowd_is_stale(LARGE_BYTES);
 }
 
+#[test]
+fn no_get_that_shares_reads_is_stale() {
+    no_get_of_a_crowd_is_stale(SMALL_BYTES);
+}
+
 /// As in a buffered stream whose consumer is busy.
 #[test]
 fn gets_that_are_left_amid_their_steps_hold_up_no_other() {
@@ -144,5 +157,97 @@ fn gets_that_are_left_amid_their_steps_hold_up_no_other() {
         let began = pool.world.now();
         stagger(pool, 3, ROUND_TRIP, async || holds(&reader, &[1; LARGE_BYTES]).await).await?;
         require(pool.world.now() < began + ROUND_TRIP * 12, "a get has waited for one that was left")
+    });
+}
+
+#[test]
+fn a_crowd_reads_each_state_of_a_contended_key_once() {
+    play_far_away(async |pool, reader, writer| {
+        said(writer.put("seat", vec![1; SMALL_BYTES]).await)?;
+        lengthen_log(pool, &caller_of(reader), "seat", 20).await;
+        let bytes = tally(pool, &reader.process, heap_bytes_read);
+        stagger(pool, 200, ROUND_TRIP * 6, async || holds(&server_of(reader), &[1; SMALL_BYTES]).await)
+            .await?;
+        require(bytes.get() < SMALL_BYTES * 2, &format!("200 gets have read {} bytes", bytes.get()))
+    });
+}
+
+/// Holds up the next replies of the replica that gets believe, as a queue on its link would. Returns that replica.
+async fn queue_up_at_holder(pool: &Pool, reader: &Node, bucket: Bucket) -> Replica {
+    let (_, [_, holder]) = roles(&caller_of(reader), bucket).await;
+    let until = pool.world.now() + ROUND_TRIP * 5 / 2;
+    pool.network.cut(Some(box_of(pool, bucket, holder).process()), Some(reader.process.clone()), until);
+    holder
+}
+
+#[test]
+fn a_value_is_not_read_behind_a_queue() {
+    for receipts in [None, Some(20)] {
+        play_far_away(async move |pool, reader, writer| {
+            said(writer.put("seat", vec![1; SMALL_BYTES]).await)?;
+            if let Some(receipts) = receipts {
+                lengthen_log(pool, &caller_of(reader), "seat", receipts).await;
+            }
+            let bucket = pool.plan.geometry.locate(b"seat").0;
+            let queued = box_of(pool, bucket, queue_up_at_holder(pool, reader, bucket).await);
+            let bytes = tally(pool, &reader.process, move |access, place| {
+                if Rc::ptr_eq(access.target, &queued) { heap_bytes_read(access, place) } else { 0 }
+            });
+            holds(&server_of(reader), &[1; SMALL_BYTES]).await?;
+            require(
+                (1..SMALL_BYTES / 3).contains(&bytes.get()),
+                &format!("{} bytes have queued", bytes.get()),
+            )
+        });
+    }
+}
+
+/// Both other replicas have another state at the same rank, as a primary that has given a rank twice would leave it.
+#[test]
+fn a_twin_behind_a_shorter_queue_is_not_believed() {
+    play_far_away(async |pool, reader, writer| {
+        for key in ["{row}a", "{row}b", "{row}c"] {
+            said(writer.put(key, vec![1; SMALL_BYTES]).await)?;
+        }
+        let caller = caller_of(reader);
+        let bucket = lengthen_log(pool, &caller, "{row}a", 20).await;
+        let (lacking, (primary, [first, _])) =
+            (pool.plan.geometry.locate(b"{row}a").1, roles(&caller, bucket).await);
+        for replica in [primary, first] {
+            pool.auditor.damaged.borrow_mut().push(box_of(pool, bucket, replica).address.clone());
+            let make_twin = |header: &mut Header| {
+                header.state.author ^= 1;
+                header.state.entries.retain(|entry| entry.fingerprint != lacking);
+            };
+            tamper(&caller, bucket, replica, make_twin).await;
+        }
+        queue_up_at_holder(pool, reader, bucket).await;
+        require(said(caller.server.get("{row}a").await)?.is_some(), "a get has answered from a twin")
+    });
+}
+
+#[test]
+fn gets_that_leave_together_read_one_table_of_clocks() {
+    play_on(super::sectors::roomy, async |pool, Caller { server, process, .. }| {
+        let keys = Vec::from_iter((0..12).map(|it| format!("seat{it}")));
+        for key in &keys {
+            said(server.put_expiring(key.clone(), "held", Expiry::After(ms(600_000))).await)?;
+        }
+        pool.network.set_weather(Weather { is_steady: true, ..Weather::CALM });
+        let tables = tally(pool, &process, |access, _| {
+            let table = Scratch::of(access.target.greeting()).clock(0);
+            matches!(access.whole, Verb::Read { address, .. } if address == table).into()
+        });
+        // A node also reads all three tables at every second beat.
+        let mut fewest = usize::MAX;
+        for _ in 0..5 {
+            tables.set(0);
+            require(
+                server.multi_get(&keys).await.iter().all(|it| matches!(it, Ok(Some(_)))),
+                "a key is absent",
+            )?;
+            fewest = fewest.min(tables.get());
+        }
+        require(fewest == 1, &format!("{fewest} tables were read"))
     });
 }
