@@ -10,7 +10,7 @@ use std::time::Duration;
 use fabric::Time;
 use layout::State;
 use protocol::{Heard, Rank};
-use replica::{Claim, ClaimWord, Claims, Fault, Lease, Retry, Step, register};
+use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
 use crate::shared::Shared;
 use crate::update::Needs;
@@ -186,8 +186,7 @@ impl Rivals {
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         self.is_served = glance.served_in(step).is_some();
         let Some(served) = glance.served_in(step) else {
-            let wants = |lease| batch.iter().any(|call| goes(call) && wants_posts(shared, lease, call));
-            let wishes = step.meeting_leases().next().is_some_and(wants);
+            let wishes = batch.iter().any(|call| goes(call) && wants_posts(shared, call));
             if wishes {
                 glance.wish(context, bucket, floor);
             }
@@ -290,13 +289,13 @@ fn has_posts(batch: &Batch) -> bool {
 }
 
 /// Whether a call has lost enough to wish for a log.
-fn wants_posts(shared: &Shared, lease: &Rc<Lease>, call: &Call) -> bool {
+fn wants_posts(shared: &Shared, call: &Call) -> bool {
     let (races, is_increment) = (call.races.get(), call.needs == Needs::Values);
     let is_starving = || races >= STARVING_RACES && shared.host().now() - call.began > shared.timeout / 16;
     races >= shared.combine_after_races
         && (is_increment
             || is_starving()
-            || (shared.outbox.company.is_large(shared.host(), lease)
+            || (shared.outbox.company.is_large(&shared.node)
                 // A put needs no win once it is absorbed.
                 && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))
 }

@@ -8,26 +8,32 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use replica::{Lease, board};
+use replica::{Node, board};
 
 /// Menders and meta have leases too.
 const FEW_LEASES: usize = 48;
-const COUNT_LASTS: Duration = Duration::from_secs(10);
+/// A count reads the whole lease table, so a crowd must not make one often.
+const FEW_LASTS: Duration = Duration::from_secs(10);
+const MANY_LASTS: Duration = Duration::from_secs(100);
 
 #[derive(Default)]
 pub struct Company {
     is_large: Rc<Cell<bool>>,
-    count_again_at: Cell<Time>,
+    counted_at: Cell<Option<Time>>,
 }
 
 impl Company {
-    /// By the last count. If that is old, it begins another on the box of `lease`.
-    pub fn is_large(&self, host: &dyn fabric::Host, lease: &Rc<Lease>) -> bool {
-        if host.now() >= self.count_again_at.get() {
-            self.count_again_at.set(host.now() + COUNT_LASTS);
-            let (lease, is_large) = (lease.clone(), self.is_large.clone());
+    /// By the last count. If that is old, it begins another. Any box will do for that, and those of a hot key are busy.
+    pub fn is_large(&self, node: &Node) -> bool {
+        let (host, lasts) = (&node.context.host, if self.is_large.get() { MANY_LASTS } else { FEW_LASTS });
+        if self.counted_at.get().is_none_or(|then| host.now() >= then + lasts) {
+            self.counted_at.set(Some(host.now()));
+            let (era, is_large) = (node.era(), self.is_large.clone());
+            let lease = era.leases().filter(|it| it.is_prompt()).min_by_key(|_| host.random()).cloned();
             host.spawn(Box::pin(async move {
-                if let Ok(holders) = board::holders(&lease.link).await {
+                if let Some(lease) = lease
+                    && let Ok(holders) = board::holders(&lease.link).await
+                {
                     is_large.set(holders.iter().filter(|it| it.pass.key != 0).count() > FEW_LEASES);
                 }
             }));
