@@ -215,13 +215,13 @@ impl Rivals {
 
     /// Whether a batch should read the letters, though its server does not serve the bucket. Of a crowd that races only one wins,
     /// and it reads them for its next state. But where servers take turns, no winner may have a next state.
-    pub fn carries_posts(&self, batch: &Batch) -> bool {
+    pub fn carries_posts(&self, shared: &Shared, batch: &Batch) -> bool {
         let has_turn = |call: &Rc<Call>| match &call.posted {
             _ if crate::tr("carry") == 1 && self.own.is_some() => true,
             Some(posted) => posted.zeal.get() == Zeal::Inherits || (crate::tr("carry") == 1 && posted.zeal.get() == Zeal::Insists),
             None => !call.origin.is_postable(),
         };
-        self.senior.is_none() && batch.iter().any(has_turn)
+        !shared.outbox.company.is_large(&shared.node) || (self.senior.is_none() && batch.iter().any(has_turn))
     }
 
     pub fn may_carry(&self, batch: &Batch) -> bool {
