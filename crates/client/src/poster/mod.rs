@@ -32,7 +32,7 @@ pub async fn write(
     let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
     // Other writes may need no post after a look.
-    let mut races = !(is_add || (may_post && crate::tr("del") > 0 && order == Order::Delete(crate::Condition::Present))) || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
+    let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
     loop {
         if races {
             let origin = match order {
@@ -58,7 +58,6 @@ pub async fn write(
         {
             return outcome;
         }
-        crate::trlog!(shared, shared.locate(&key).0, "in vain left={:?} may={:?} rt={:?}", terms.deadline.saturating_sub(shared.host().now()), shared.post_by(terms.deadline).saturating_sub(shared.host().now()), shared.context().round_trip.get());
         terms.recall.into_iter().for_each(Recall::note_in_vain);
         (races, posts_left) = (true, posts_left - 1);
     }

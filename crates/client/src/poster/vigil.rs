@@ -22,16 +22,6 @@ pub struct Sight {
     pub heard_at: Time,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Since the last look the bucket has moved under a sign, or has found an heir.
-    Served,
-    /// It is too early to say.
-    Open,
-    /// Some poster should make the next state.
-    Deserted,
-}
-
 /// What the poster of one letter remembers of its looks.
 pub struct Vigil {
     head: Option<u64>,
@@ -46,7 +36,8 @@ impl Vigil {
         Vigil { head: None, bequeathed: None, moved_at: now, up_at: now }
     }
 
-    pub fn judge(&mut self, context: &Context, sight: Sight) -> Verdict {
+    /// Whether some poster should make the next state.
+    pub fn is_deserted(&mut self, context: &Context, sight: Sight) -> bool {
         let Sight { head, is_up, bequeathed, asked_at, heard_at } = sight;
         let has_moved = self.head.replace(head).is_some_and(|last| last != head);
         let has_heir =
@@ -64,13 +55,7 @@ impl Vigil {
             bequeathed.is_none() && since(self.up_at.max(self.moved_at)) >= round_trip * LEFT_ROUND_TRIPS;
         // Its server also needs time to compute.
         let is_still =
-            since(self.moved_at) > (round_trip * (STILL_ROUND_TRIPS + crate::tr("still"))).max(context.timing.suspect_after);
-        if (has_moved && is_up) || has_heir {
-            Verdict::Served
-        } else if (is_left && !is_up) || is_still {
-            Verdict::Deserted
-        } else {
-            Verdict::Open
-        }
+            since(self.moved_at) > (round_trip * STILL_ROUND_TRIPS).max(context.timing.suspect_after);
+        (is_left && !is_up) || is_still
     }
 }

@@ -41,7 +41,6 @@ pub struct Link {
     after: Option<oneshot::Sender<Legacy>>,
     /// The board has been asked for, by the batch before or for the next.
     pub round: Option<Round>,
-    pub tr: Vec<(&'static str, fabric::Time)>,
 }
 
 impl Link {
@@ -54,7 +53,7 @@ impl Link {
             return Link { round: handover.round, ..Link::default() };
         }
         step.inherit(handover.legacy);
-        Link { before: Some(handover.copied), claims: step.ask_claims(), after: None, round: handover.round, tr: Vec::new() }
+        Link { before: Some(handover.copied), claims: step.ask_claims(), after: None, round: handover.round }
     }
 
     /// Waits until the batch before has made its copies, and tells `step` where they are.

@@ -57,7 +57,6 @@ pub struct Rivals {
     awaited: Option<Awaited>,
     /// The sign once more, just before a race.
     last_glance: Option<Glance>,
-    is_served: bool,
 }
 
 impl Rivals {
@@ -184,7 +183,6 @@ impl Rivals {
     ) -> Result<(), Fault> {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
-        self.is_served = glance.served_in(step).is_some();
         let Some(served) = glance.served_in(step) else {
             let wishes = batch.iter().any(|call| goes(call) && wants_posts(shared, call));
             if wishes {
@@ -201,10 +199,6 @@ impl Rivals {
             !self.awaited.get_or_insert_with(|| served.put_waits(context, false)).is_over(context, served);
         let going = batch.iter().filter(|call| goes(call) && !(puts_wait && call.needs == Needs::Nothing));
         going.for_each(|call| call.fail(TO_BE_POSTED));
-        if crate::tr("refuse") > 0 {
-            let soon = context.host.now() + context.round_trip.get() * crate::tr("refuse");
-            batch.iter().filter(|call| call.origin.is_postable() && !is_served(shared, call) && call.swap_by < soon).for_each(|call| call.time_out());
-        }
         batch.retain(|call| call.is_open());
         if !batch.is_empty() && batch.iter().all(|call| goes(call)) {
             self.own = None;
@@ -213,19 +207,15 @@ impl Rivals {
         Ok(())
     }
 
-    /// Whether a batch should read the letters, though its server does not serve the bucket. Of a crowd that races only one wins,
-    /// and it reads them for its next state. But where servers take turns, no winner may have a next state.
+    /// Whether a batch should read the letters, though its server does not serve the bucket. A crowd that did would read them all
+    /// for each that wins, and a winner reads them anyway for its next state. But one that only takes its turn may have no next.
     pub fn carries_posts(&self, shared: &Shared, batch: &Batch) -> bool {
-        let has_turn = |call: &Rc<Call>| match &call.posted {
-            _ if crate::tr("carry") == 1 && self.own.is_some() => true,
-            Some(posted) => posted.zeal.get() == Zeal::Inherits || (crate::tr("carry") == 1 && posted.zeal.get() == Zeal::Insists),
+        let takes_turn = |call: &Rc<Call>| match &call.posted {
+            Some(posted) => posted.zeal.get() != Zeal::Asks,
             None => !call.origin.is_postable(),
         };
-        !shared.outbox.company.is_large(&shared.node) || (self.senior.is_none() && batch.iter().any(has_turn))
-    }
-
-    pub fn may_carry(&self, batch: &Batch) -> bool {
-        self.senior.is_none() && (crate::tr("carry") == 2 || !self.is_served || self.own.is_some() || batch.iter().any(|call| call.posted.as_ref().map_or(!call.origin.is_postable(), |it| it.zeal.get() != Zeal::Asks)))
+        let may_be_next = self.senior.is_none() && (self.own.is_some() || batch.iter().any(takes_turn));
+        may_be_next || !shared.outbox.company.is_large(&shared.node)
     }
 
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.

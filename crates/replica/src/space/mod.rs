@@ -140,10 +140,9 @@ impl Lease {
     fn retarget(&self) -> (u64, u64) {
         let period = REFILL_PERIOD.max(self.context.round_trip.get() * REFILL_ROUND_TRIPS);
         let mut heap = self.heap.borrow_mut();
-        // Segments come whole, so a refill may have brought several times the target. Only that is left for the next to outlast.
+        // Segments come whole, so a refill may have brought several times the target. What counts is how long the target lasts.
         let used_bytes = (heap.granted_bytes - heap.budget_bytes).max(1);
-        static STOCK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRY").is_ok_and(|it| it.contains("stock=1")));
-        let share = if *STOCK { (heap.target_bytes as f64 / used_bytes as f64).min(1.0) } else { 1.0 };
+        let share = (heap.target_bytes as f64 / used_bytes as f64).min(1.0);
         let target = match self.context.host.now().saturating_sub(heap.refilled_at).mul_f64(share) {
             lasted if lasted < period / 2 => heap.target_bytes * 2,
             lasted if lasted > period * 2 => heap.target_bytes / 2,

@@ -247,8 +247,7 @@ fn posted_increments_are_not_declined_for_overwrites_of_a_neighbour() {
             }
         };
         join_all((0..11).map(caller)).await;
-        eprintln!("COUNTED {}", counted.get());
-        assert!(counted.get() > 100, "only {} increments in 1,600 round trips", counted.get());
+        assert!(counted.get() > 150, "only {} increments in 1,600 round trips", counted.get());
         Ok(())
     });
 }

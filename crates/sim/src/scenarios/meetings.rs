@@ -82,7 +82,7 @@ fn posts_wait_only_some_round_trips_for_a_server_that_has_stopped() {
                 (world.now() + ms(300), |node: &Node| server_of(node).stats().primary_swaps);
             let (stopped, all) = (Cell::new(None), &nodes);
             let caller = async |index: usize| {
-                let calls = keep_calling(pool, &all[index], increment, (stop_at + ms(200), 60));
+                let calls = keep_calling(pool, &all[index], increment, (stop_at + ms(200), 100));
                 calls.await.or_else(|error| require(stopped.get() == Some(index), &error))
             };
             let fault = async {
@@ -99,15 +99,4 @@ fn posts_wait_only_some_round_trips_for_a_server_that_has_stopped() {
         }
         Ok(())
     });
-}
-
-#[test]
-fn tr_run() {
-    use clap::Parser;
-    let Ok(flags) = std::env::var("FLAGS") else { return };
-    match flags.split(' ').next().unwrap() {
-        "crowd" => println!("{}", crate::crowd::Crowd::parse_from(flags.split(' ')).gather().unwrap()),
-        "rush" => println!("{}", crate::rush::Rush::parse_from(flags.split(' ')).gather().unwrap()),
-        _ => println!("{}", crate::stampede::Stampede::parse_from(flags.split(' ')).gather().unwrap()),
-    }
 }

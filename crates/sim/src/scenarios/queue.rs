@@ -532,7 +532,6 @@ fn a_put_that_stands_back_ends_soon_after_it_is_overtaken() {
                     said(rival.server.put(key.clone(), "other").await).map(|()| world.now())
                 };
                 let (ended, overtaken) = futures::try_join!(waits, overtakes)?;
-                eprintln!("TRQ {:?} {:?}", ended - began, overtaken - began);
                 // A server that has lost no race looks for a claim only now and then.
                 if ended > began + ms(100) && overtaken < began + ms(200) {
                     return require(

@@ -1,4 +1,4 @@
-//! Whether the pool has so many servers that puts and deletes had better be posted.
+//! Whether the pool has so many servers that puts and deletes had better be posted, and that a race is nearly hopeless.
 //!
 //! Among a few they cost less if they race: a bucket that is served is always being written, so its gets miss their caches
 //! and look again (journal/posts.md).
@@ -23,6 +23,11 @@ pub struct Company {
 }
 
 impl Company {
+    /// By the last count, however old.
+    pub fn was_large(&self) -> bool {
+        self.is_large.get()
+    }
+
     /// By the last count. If that is old, it begins another. Any box will do for that, and those of a hot key are busy.
     pub fn is_large(&self, node: &Node) -> bool {
         let (host, lasts) = (&node.context.host, if self.is_large.get() { MANY_LASTS } else { FEW_LASTS });

@@ -26,9 +26,8 @@ pub struct Outbox {
     pub company: Company,
     /// The longest that a letter has lately waited for its fate.
     pub slowness: Cell<Duration>,
-    /// How long its letters usually wait.
-    pub usual: Cell<Duration>,
-    pub mean: Cell<Duration>,
+    /// How long they have waited on average.
+    pub mean_wait: Cell<Duration>,
     /// The server makes no more states for the sake of others' posts alone.
     pub closing: Cell<bool>,
 }
@@ -85,6 +84,11 @@ impl Group {
 }
 
 impl Outbox {
+    pub fn note_wait(&self, waited: Duration) {
+        self.slowness.update(|last| (last * 7 / 8).max(waited));
+        self.mean_wait.update(|last| (last * 7 + waited) / 8);
+    }
+
     /// Whether a write would have to wait for the end of a letter.
     pub fn is_busy(&self, bucket: Bucket) -> bool {
         self.waiting.borrow().contains_key(&bucket)

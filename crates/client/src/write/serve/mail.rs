@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use fabric::{Flush, Ticket};
-use futures::future::join_all;
 use layout::{Cell, Letter, Slip, State, Thanks};
 use protocol::post::{Receipt, Standing};
 use protocol::{Heard, Rank, Read, Replica};
@@ -73,16 +72,15 @@ impl Board {
     }
 
     pub fn has_come(&self) -> bool {
-        self.panels.iter().all(|panel| panel.flags.peek().is_some())
+        self.panels[0].flags.peek().is_some()
     }
 
-    /// A box that is late shows none.
+    /// A box that is late shows none. The second is waited for only briefly, for it seldom has any.
     pub async fn ask_for_letters(mut self, step: &Step) -> Mail {
         let context = step.context();
-        context
-            .host
-            .timeout(context.patience(), join_all(self.panels.iter_mut().map(Panel::ask_for_letters)))
-            .await;
+        for (panel, patience) in self.panels.iter_mut().zip([context.patience(), context.round_trip.get()]) {
+            context.host.timeout(patience, panel.ask_for_letters()).await;
+        }
         let mut with_letters = self.panels.iter().filter(|panel| !panel.cells.is_empty());
         let is_same =
             |panel: &Panel| step.route(panel.replica).is_ok_and(|it| Rc::ptr_eq(&it.lease, &panel.lease));

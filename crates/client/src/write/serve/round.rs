@@ -72,8 +72,8 @@ impl Round {
         let mut odds = round.sign.odds;
         // New odds show in the posts of the third state from now.
         if state.rank.seq >= round.odds_hold_until {
-            odds = (odds + (puts / (PUTS_ENOUGH << crate::tr("enough"))).max(1).ilog2() as u8)
-                .saturating_sub(u8::from(puts < (PUTS_ENOUGH << crate::tr("enough")) / 2));
+            odds = (odds + (puts / PUTS_ENOUGH).max(1).ilog2() as u8)
+                .saturating_sub(u8::from(puts < PUTS_ENOUGH / 2));
             odds = odds.min(Sign::ODDS_MAX);
             round.odds_hold_until = state.rank.seq + if odds == round.sign.odds { 0 } else { 3 };
         }
