@@ -1,7 +1,6 @@
 //! A quick get's reads of one replica's record: as little of it as the slot says will do.
 
-use std::ops::Range;
-
+use bytes::Bytes;
 use fabric::{Flush, Ticket};
 use layout::{Entry, Excerpt, Extent, Head, Header, Parsed, State, Summary};
 use protocol::Replica;
@@ -21,10 +20,12 @@ pub struct Reading<'a> {
     extent: Extent,
     /// The era within which its reads are shared for as long as they are on their way, if the bucket is crowded.
     era: Option<u64>,
-    /// Of the start of the record, of all of it, or at last of a blob.
-    pub ticket: Ticket,
+    /// Of the start of the record, or of all of it. A crowd can share a read for as long as some get keeps it.
+    front: Ticket,
     /// Of the end of its room, if an [`Excerpt`] may be there.
     tail: Option<Ticket>,
+    /// Of a blob that has not come with the front.
+    blob: Option<Ticket>,
     _room: Room<'a>,
 }
 
@@ -61,9 +62,9 @@ impl<'a> Reading<'a> {
         let _room = shared.large_reads.try_reserve(length)?;
         let era = summary.read_record.then(|| flat.era_number());
         let read = |address, length| read(shared, flat, replica, era, address, length);
-        let ticket = read(extent.address, length);
+        let front = read(extent.address, length);
         let tail = tail.map(|length| read(end_of(extent) - length as u64, length));
-        Some(Reading { shared, replica, extent, era, ticket, tail, _room })
+        Some(Reading { shared, replica, extent, era, front, tail, blob: None, _room })
     }
 
     #[inline]
@@ -74,19 +75,20 @@ impl<'a> Reading<'a> {
     /// What `take` makes of the record's state, which has passed a checksum. It may lack its log.
     #[inline]
     pub async fn state<T>(&mut self, flat: &Flat<'_>, take: impl FnOnce(&State) -> Option<T>) -> Option<T> {
+        let mut tail = self.tail.clone();
         loop {
-            let front = flat.answer(self.replica, &self.ticket).await?;
+            let front = flat.answer(self.replica, &self.front).await?;
             let length = match &flat.parse(self.replica, front) {
                 Parsed::Sound(header) => return take(&header.state),
                 &Parsed::Longer(length) if length <= self.extent.bytes as usize => length,
                 _ => return None,
             };
-            if let Some(tail) = self.tail.take()
+            if let Some(tail) = tail.take()
                 && let Some(header) = Box::pin(self.excerpt(flat, front, tail)).await
             {
                 return take(&header.state);
             }
-            self.ticket = self.read(flat, self.extent.address, length);
+            self.front = self.read(flat, self.extent.address, length);
         }
     }
 
@@ -103,17 +105,17 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// Where the checked value of one of the [state](Reading::state)'s entries is, in the answer to its ticket.
+    /// The checked value of one of the [state](Reading::state)'s entries. It keeps the buffer of its whole reply alive.
     #[inline]
-    pub async fn value(&mut self, flat: &Flat<'_>, entry: &Entry, key: &[u8]) -> Option<Range<usize>> {
+    pub async fn value(&mut self, flat: &Flat<'_>, entry: &Entry, key: &[u8]) -> Option<Bytes> {
         let mut start = entry.address.wrapping_sub(self.extent.address) as usize;
-        if start.saturating_add(entry.blob_bytes()) > self.ticket.peek()?.ok()?.len() {
+        if start.saturating_add(entry.blob_bytes()) > self.front.peek()?.ok()?.len() {
             self._room = self.shared.large_reads.try_reserve(entry.blob_bytes())?;
-            (start, self.ticket) = (0, self.read(flat, entry.address, entry.blob_bytes()));
+            (start, self.blob) = (0, Some(self.read(flat, entry.address, entry.blob_bytes())));
         }
-        let end = start + entry.blob_bytes();
-        let value = flat.answer(self.replica, &self.ticket).await?[start..end].strip_prefix(key)?;
-        entry.vouches_for(&self.shared.node.geometry, value).then(|| end - value.len()..end)
+        let (ticket, end) = (self.blob.as_ref().unwrap_or(&self.front), start + entry.blob_bytes());
+        let value = flat.answer(self.replica, ticket).await?[start..end].strip_prefix(key)?;
+        entry.vouches_for(&self.shared.node.geometry, value).then(|| ticket.share(end - value.len()..end))
     }
 }
 
