@@ -500,7 +500,10 @@ fn a_claim_that_is_left_behind_costs_no_call_its_deadline() {
 #[test]
 fn a_put_that_stands_back_ends_soon_after_it_is_overtaken() {
     for has_condition in [false, true] {
-        let adjust = |recipe: &mut Recipe| recipe.client.timeout = ms(8000);
+        // Once a long wait had opened a log, each later put would be posted, and so stand back for nobody.
+        let adjust = |recipe: &mut Recipe| {
+            (recipe.client.timeout, recipe.client.combine_after_races) = (ms(8000), u32::MAX)
+        };
         play_on(adjust, async move |pool, waiter| {
             let (bucket, ..) = lone_key(pool, &waiter).await;
             let (key, world) = (pool.workload.name(0), &pool.world);
