@@ -10,7 +10,7 @@
 //! is near, and say nothing beside any other. The third is read beside any. Damage to it gives a random number, which is
 //! nearly never a seq that the bucket can have reached.
 
-use protocol::{Choice, Generation, Height, Note, Rank, StateId, View};
+use protocol::{Attestation, Choice, Generation, Height, Note, Rank, StateId, View};
 
 use crate::bits::{bits, checksum_words, words};
 use crate::geometry::{Bucket, Geometry};
@@ -70,6 +70,15 @@ impl CommitNote {
             choice: key.choice(choice, height.rank, generation, near).unwrap_or_default(),
             secured_seq: seq.filter(|seq| seq.saturating_sub(near.seq) <= SEQS_AHEAD).unwrap_or(0),
         }
+    }
+}
+
+impl Geometry {
+    /// The word in scratch that is this bucket's `attestation`. It is only compared, and any other word says nothing.
+    #[inline]
+    pub fn attestation_word(&self, bucket: Bucket, attestation: Attestation) -> u64 {
+        let [generation, view, seq, floor] = attestation.words();
+        checksum_words(self.seed, [bucket.to_word(), generation, view, seq, floor]).max(1)
     }
 }
 

@@ -11,7 +11,7 @@
 //! Witnesses expose a box that has been secured since its image. [`notch`](crate::notch) has a model of how.
 
 use protocol::{
-    Answer, Copies, Copying, Evidence, Generation, Group, Heard, Membership, Name, Note, Notes, Objection,
+    Answer, Attestation, Floor, Copies, Copying, Evidence, Generation, Group, Heard, Membership, Name, Note, Notes, Objection,
     Rank, Read, Replica, ReplicaSet, View, Vote,
 };
 use stateright::{Model, Property};
@@ -46,6 +46,10 @@ pub enum Omission {
     Passes,
     /// A box is not checked between a change of its note and what rests on that.
     LateCheck,
+    /// A state is attested though a follower may lack it.
+    BothFollowers,
+    /// An attestation speaks for any state of its bucket.
+    AttestedRank,
 }
 
 /// What goes back, and how the search takes that replica's note apart. Only there do steps meet that miss different replicas.
@@ -69,12 +73,15 @@ pub struct Search {
     pub writes: usize,
     /// The highest view number.
     pub views: u64,
+    /// Authors leave attestations, and steps heed them.
+    pub attests: bool,
 }
 
-pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2 };
+pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2, attests: false };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: [Search; 4] = [
+pub const LARGE: [Search; 5] = [
+    Search { attests: true, ..SMALL },
     Search { writes: 3, ..SMALL },
     Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL },
     Search { lie: Lie::SlotBesideWords { from_last: false }, views: 1, ..SMALL },
@@ -129,6 +136,8 @@ pub enum Task {
     /// Skips the change that follows, unless one of its CASes has lost.
     Landed,
     Answer(StateId),
+    /// It may come late, and replace a later one.
+    Attest(Attestation),
     /// From a state that leaves out one which had been answered from when the step began.
     StaleAnswer,
 }
@@ -151,6 +160,8 @@ pub struct World {
     image: Option<Image>,
     /// The faulty box, if it has been secured since its image.
     outdated: ReplicaSet,
+    /// The last that has landed. To lose it only leaves a step fewer choices.
+    attested: Option<Attestation>,
     steps: Vec<Vec<Task>>,
     ledger: Ledger,
     violation: Option<Violation>,
@@ -314,7 +325,10 @@ impl Search {
         let answer = self.answer(world, &heard, state);
         let is_unchosen = answer.len() > 1 && !tasks.contains(&Task::Choose(state));
         tasks.extend(is_unchosen.then_some(Task::Choose(state)));
-        [tasks, answer].concat()
+        let holders = heard.holding(|vote| vote.rank == rank);
+        let holders = if self.has(Omission::BothFollowers) { holders } else { ReplicaSet::ALL };
+        let earned = Attestation::earned(group(), rank, Floor::default(), holders).filter(|_| self.attests);
+        [tasks, Vec::from_iter(earned.map(Task::Attest)), answer].concat()
     }
 
     fn answer(&self, world: &World, heard: &Heard, state: StateId) -> Vec<Task> {
@@ -384,6 +398,7 @@ impl Search {
             }
             Task::Landed => unreachable!("it is taken off with the last CAS"),
             Task::Answer(state) => world.violation = world.violation.or(world.ledger.commit(state).err()),
+            Task::Attest(attestation) => world.attested = Some(attestation),
             Task::StaleAnswer => world.violation = Some(Violation::StaleRead),
         }
         Some(Vec::new())
@@ -479,6 +494,13 @@ impl Search {
             *answer = Task::StaleAnswer;
         }
         actions.extend((!tasks.is_empty()).then_some(Action::Begin(tasks)));
+        let is_attested = world.attested.is_some_and(|it| {
+            it == Attestation::sought(rank, Floor::default()) || !self.has(Omission::AttestedRank)
+        });
+        if is_attested && heard.followed_in_pair(rank).is_some() {
+            let is_stale = !ledger.descends(latest, ledger.committed());
+            actions.push(Action::Begin(vec![if is_stale { Task::StaleAnswer } else { Task::Answer(latest) }]));
+        }
         let is_settled = (read == Read::Committed(rank) && heard.straggler(rank).is_none()) || is_vouched_for;
         for usable in quorums().filter(|&it| replicas.includes(it) && ledger.writes() < self.writes) {
             let at_least = if replicas == group().members() { View::default() } else { notes.promised() };
@@ -489,7 +511,7 @@ impl Search {
                 continue;
             }
             let slot = |replica: Replica| world.slots[replica as usize];
-            let chooses = heard.must_choose_base(write) && self.has(Omission::ChoiceOfBase);
+            let chooses = heard.must_choose_base(write) && self.has(Omission::ChoiceOfBase) && !is_attested;
             let mut tasks = Vec::from_iter(chooses.then_some(Task::Choose(latest)));
             let promisers = heard.note_promisers(write).iter().filter(|_| self.has(Omission::NotesPromise));
             tasks.extend(promisers.map(|on| Task::PromiseInNote { on, base: latest, view }));
@@ -522,6 +544,7 @@ impl Model for Search {
             faulty: Replica::A,
             image: None,
             outdated: ReplicaSet::EMPTY,
+            attested: None,
             steps: Vec::new(),
             ledger: Ledger::new(),
             violation: None,
@@ -635,6 +658,19 @@ fn a_box_that_goes_back_with_its_memory_costs_no_answer() {
 fn a_box_that_goes_back_with_its_memory_between_two_ticks_can_cost_an_answer() {
     let search = Search { lie: Lie::Box { has_ticked: false }, views: 0, ..SMALL };
     assert_eq!(exhaust(search, 2), Verdict::Broken(Violation::StaleRead));
+}
+
+#[test]
+fn a_state_that_is_attested_needs_no_note() {
+    let lies = [Lie::Slot, Lie::Medium { from_last: false }, Lie::Box { has_ticked: true }];
+    let searches = lies.map(|lie| Search { lie, views: 0, ..SMALL });
+    for search in searches.into_iter().chain([Search { views: 1, ..SMALL }, ONE_VIEW]) {
+        assert_eq!(exhaust(Search { attests: true, ..search }, 2), Verdict::Passed, "{search:?}");
+    }
+    for omission in [Omission::BothFollowers, Omission::AttestedRank] {
+        let verdict = exhaust(Search { omission, attests: true, views: 0, ..SMALL }, 2);
+        assert!(matches!(verdict, Verdict::Broken(_)), "{omission:?}: {verdict:?}");
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@
 //! 8. [`transaction`]: how keys of several buckets change together.
 //! 9. [`floor`]: why versions do not repeat after a restore.
 //! 10. [`cut`]: how an export reads all buckets as they were at one instant.
-//! 11. [`evidence`] and [`note`]: what a step owes for doing without a replica.
+//! 11. [`evidence`] and [`note`]: what a step owes for doing without a replica. [`attestation`]: when it owes less.
 //! 12. [`give_up`]: why a write that its caller has given up lands over no later call.
 //!
 //! The map itself is agreed on by the rules of [`term`], [`voters`] and [`election`]. [`witness`] tells a disk that
@@ -44,6 +44,7 @@
 #![warn(missing_docs)]
 
 pub mod agreement;
+pub mod attestation;
 pub mod belief;
 pub mod clock;
 pub mod cut;
@@ -72,6 +73,7 @@ pub mod voters;
 pub mod witness;
 
 pub use agreement::{Answer, Copying, Heard, Read, Remains, Stuck, Vote, Write};
+pub use attestation::Attestation;
 pub use belief::{Belief, Fork, Reunion};
 pub use doubt::Fate;
 pub use election::{Deadlock, Disk, Found, Labelled, Roll, Welcome};

@@ -1,5 +1,6 @@
 //! The protocol's sequences, made of a step's reads and swaps: hearing a quorum, making a state, committing it, and securing it.
 
+pub(crate) mod attest;
 pub(crate) mod commit;
 pub(crate) mod commit_note;
 pub(crate) mod evidence;

@@ -8,7 +8,7 @@ use layout::{Bucket, State};
 use protocol::{Heard, Rank, Replica, ReplicaSet};
 
 use crate::agreement::twin::Identity;
-use crate::agreement::{commit, commit_note};
+use crate::agreement::{attest, commit, commit_note};
 use crate::node::Era;
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
@@ -24,7 +24,7 @@ pub async fn commit_securely(
     let (rank, turn) = (state.rank, goes_on.next());
     let committed = || {
         if step.judge(|heard| holders_if_scarce(heard, rank)).is_none() {
-            step.era().secured.note(step.bucket, rank, ReplicaSet::ALL);
+            attest::leave(step.era(), step.bucket, rank, step.judge(|heard| holders(heard, rank)));
             return acknowledge();
         }
         is_due.set(true);
@@ -43,11 +43,16 @@ pub async fn commit_securely(
     copied.and(answered)
 }
 
-/// The replicas that were heard with the state at `rank` or a later one of its view, unless all three have had it.
+/// The replicas that were heard with the state at `rank`, or a later one of its view.
+#[inline]
+fn holders(heard: &Heard, rank: Rank) -> ReplicaSet {
+    heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank)
+}
+
+/// The same, unless all three have had it.
 #[inline]
 pub(crate) fn holders_if_scarce(heard: &Heard, rank: Rank) -> Option<ReplicaSet> {
-    let (group, holders) =
-        (heard.group, heard.holding(|vote| vote.rank.view == rank.view && vote.rank >= rank));
+    let (group, holders) = (heard.group, holders(heard, rank));
     (group.positions_in(holders).with(group.primary(rank.view)).len() < 3).then_some(holders)
 }
 

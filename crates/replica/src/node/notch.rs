@@ -135,12 +135,29 @@ impl Passed {
             let Some((witness, word)) = next else { break };
             silent = silent.without(witness);
             check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
+            if crate::tries(2) {
+                self.guess_note(witness, word.ok());
+            }
         }
         check.is_enough().then_some(()).ok_or(Failure::Witnesses)?;
-        let passes =
-            |word: Result<u64, Broken>| check.confirms(word.ok().and_then(|it| series.notch(it)), seen);
+        let passes = |word: Result<u64, Broken>| {
+            let notch = word.ok().and_then(|it| series.notch(it));
+            let has_passed = check.confirms(notch, seen);
+            // The next securing begins with a CAS from this.
+            self.seen.update(|seen| notch.filter(|_| has_passed && crate::tries(2)).map_or(seen, |it| it.max(seen)));
+            has_passed
+        };
         let has_passed = passes(early.word().await) || passes(read_notch().word().await);
         has_passed.then_some(check.awaited(silent)).ok_or(Failure::Box)
+    }
+
+    /// Takes in a `word` that a witness has had, unless a CAS that is on its way will leave a higher note.
+    fn guess_note(&self, witness: BoxId, word: Option<u64>) {
+        let (mut notes, note) = (self.notes.borrow_mut(), |word| self.series.note(witness, word));
+        let known = notes.get(&witness).copied();
+        if let Some(word) = word.filter(|&word| known != Some(word) && note(word) > known.and_then(note)) {
+            notes.insert(witness, word);
+        }
     }
 
     /// Makes every image from before this call fail its check. `in_reach` are some of `witnesses`.

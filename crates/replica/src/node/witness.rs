@@ -2,11 +2,13 @@
 //! that secure what its steps have seen on a box.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
 use fabric::{Broken, Flush, Link, Time};
+use futures::future::{Either, select};
 use layout::BoxId;
 use protocol::{BoxSet, Verdict};
 
@@ -120,16 +122,25 @@ impl Node {
     }
 
     /// A round that shows that a box had not gone back when it answered the reads that have been sent so far. Every get
-    /// may need one, so they run one at a time, and a busy node's are large.
+    /// may need one, so the next begins only when the box has answered, and a busy node's are large. It does not wait for the
+    /// witnesses, whose links keep their own time.
     pub(crate) fn next_check(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
         self.share(
             lease,
             |standing| &standing.next_check,
             async |node, lease, begin| {
-                let _turn = lease.standing.checking.lock().await;
-                let round = begin()?;
+                let turn = lease.standing.checking.lock().await;
+                let (round, frame) = (begin()?, lease.reader().read(SCRATCH, 0, Flush::No));
                 let rest = node.wait_for_prompt_witnesses(lease);
-                node.check_again(lease, rest).await.map(|awaited| round.note_awaited(awaited))
+                let mut check = pin!(node.check_again(lease, rest));
+                let outcome = match select(check.as_mut(), frame).await {
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right(_) => {
+                        let _turn = (!crate::tries(1)).then_some(turn);
+                        check.await
+                    }
+                };
+                outcome.map(|awaited| round.note_awaited(awaited))
             },
         )
     }

@@ -9,11 +9,11 @@ use super::transactions::another_server;
 use super::*;
 use crate::machine::Weather;
 
-const ROUND_TRIP: Duration = Duration::from_micros(100);
+pub(super) const ROUND_TRIP: Duration = Duration::from_micros(100);
 
 /// Key 0 has been put on a quick and steady network, by servers that have the default patience and space at hand. The script
 /// gets the box that has the given `role` in its bucket: the primary, the first follower or the second.
-fn play_beside(
+pub(super) fn play_beside(
     role: usize,
     script: impl AsyncFnOnce(&Rc<Pool>, [Caller; 2], Rc<ModelBox>) -> Result<(), String> + Clone + 'static,
 ) {
@@ -41,7 +41,7 @@ fn play_beside(
     });
 }
 
-async fn round_trips(pool: &Pool, call: impl Future<Output = Outcome>) -> Result<u128, String> {
+pub(super) async fn round_trips(pool: &Pool, call: impl Future<Output = Outcome>) -> Result<u128, String> {
     let began = pool.world.now();
     done(call.await)?;
     Ok((pool.world.now() - began).as_nanos() / ROUND_TRIP.as_nanos())

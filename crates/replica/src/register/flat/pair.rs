@@ -12,6 +12,7 @@ use protocol::{Evidence, Lack, Name, Notes, PerReplica, Rank, Replica, ReplicaSe
 use smallvec::SmallVec;
 
 use super::{Flat, LOOKS_MAX, Latest, Site};
+use crate::agreement::attest;
 use crate::agreement::secured::is_secure;
 use crate::agreement::twin::Identity;
 use crate::node::slowness::Delay;
@@ -37,6 +38,8 @@ pub(super) struct Pair {
     checks: Option<[Round; 2]>,
     /// The state that the call is about to answer from, and its holder, if nothing shows it secure yet.
     unsecured: Option<(Rank, Replica)>,
+    /// The word that may attest that state.
+    attestation: Option<attest::Asked>,
     /// The state whose record has last been read on that holder.
     identity: Cell<Option<Identity>>,
     /// A later write has come between, so that a new look may do better.
@@ -88,6 +91,7 @@ impl<'a> Flat<'a> {
             near: Rank::default(),
             checks: None,
             unsecured: None,
+            attestation: None,
             identity: Cell::new(None),
             has_raced: false,
         }));
@@ -225,12 +229,30 @@ impl<'a> Flat<'a> {
         if let Some(pair) = &mut self.pair {
             pair.unsecured = (!is_secure(self.era, self.bucket, heard, rank)).then_some((rank, holder));
             pair.identity.set(None);
+            // Its answer comes with the record's, or while the checks are on their way.
+            let may_help = pair.unsecured.is_some()
+                && crate::tries(0)
+                && pair.may_secure
+                && pair.replicas.contains(&self.group.primary(rank.view))
+                && !pair.notes.vouch_for(rank);
+            pair.attestation = may_help.then(|| attest::Asked::send(self.era, self.bucket, rank)).flatten();
         }
+    }
+
+    /// Whether all three replicas are known to have had the state at `rank`, which the call [rests on](Flat::rest_on).
+    pub(super) async fn is_attested(&self, rank: Rank) -> Option<bool> {
+        if let Some(asked) = &self.pair.as_ref()?.attestation {
+            asked.hear(self.era, self.bucket, self.answer(self.group.primary(rank.view), &asked.ticket).await?);
+        }
+        Some(self.era.secured.has(self.bucket, rank, ReplicaSet::ALL))
     }
 
     /// [`Flat::confirm`].
     pub(super) async fn confirm_pair(&mut self) -> Option<()> {
         let Some((rank, holder)) = self.pair.as_ref()?.unsecured else { return self.hear_checks().await };
+        if self.is_attested(rank).await? {
+            return self.hear_checks().await;
+        }
         let mut length = Header::GUESS_BYTES;
         let state = loop {
             if let Some(state) = self.pair.as_ref()?.identity.get() {

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::Flat;
 use super::sequel::{Copying, Sequel};
+use crate::agreement::attest;
 use crate::agreement::twin::{Identity, Inquiry};
 use crate::agreement::write::{Proposal, is_stale};
 use crate::node::heap::Demand;
@@ -359,7 +360,7 @@ impl<'a> FlatWrite<'_, 'a> {
         for follower in [first, second] {
             self.copy_to(follower, base, state, copying).await?;
         }
-        self.flat.era.secured.note(self.flat.bucket, state.rank, ReplicaSet::ALL);
+        attest::leave(self.flat.era, self.flat.bucket, state.rank, ReplicaSet::from(first).with(second));
         Some(())
     }
 

@@ -15,7 +15,8 @@ impl FlatWrite<'_, '_> {
         self.headers[self.holder as usize].as_ref().map(|header| Identity::of(&header.state))
     }
 
-    /// Nobody builds on a state without the second follower, before the primary's note has chosen it.
+    /// Nobody builds on a state without the second follower, before the primary's note has chosen it. One that is attested
+    /// has been there.
     pub(super) async fn prepare_in_pair(&mut self) -> Option<()> {
         if !self.lacks_second() || self.summary.rank() == Rank::default() {
             return Some(());
@@ -23,7 +24,8 @@ impl FlatWrite<'_, '_> {
         self.ask_record(self.holder, Header::GUESS_BYTES);
         self.hear_record(self.holder).await?;
         let base = self.held()?;
-        if self.flat.pair.as_ref()?.notes.name(base.name()) { Some(()) } else { self.flat.choose(base).await }
+        let is_named = self.flat.pair.as_ref()?.notes.name(base.name());
+        if is_named || self.flat.is_attested(base.mark.rank).await? { Some(()) } else { self.flat.choose(base).await }
     }
 
     /// See [`vouch_for_base`](crate::step::voucher::vouch_for_base).

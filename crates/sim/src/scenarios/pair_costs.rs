@@ -1,0 +1,98 @@
+//! What a call costs beside a dead box. `journal/calls-beside-a-dead-box.md` has the figures.
+
+use futures::future::try_join_all;
+
+use super::pairs::{ROUND_TRIP, play_beside, round_trips};
+use super::slow::move_away;
+use super::*;
+
+/// The box dies once all that the servers have left for later has landed, and they find out.
+async fn lose(pool: &Pool, dead: &ModelBox) {
+    pool.world.sleep(ms(300)).await;
+    dead.lose_power(&pool.world);
+    pool.world.sleep(ms(50)).await;
+}
+
+/// Whether `caller` sends a CAS from now on.
+fn sends_cas(pool: &Rc<Pool>, caller: &Caller) -> Rc<Cell<bool>> {
+    let (process, has_sent) = (caller.process.clone(), Rc::new(Cell::new(false)));
+    let seen = has_sent.clone();
+    drop(upon(pool, move |_, access, _| {
+        seen.update(|it| it || (is_cas(access) && Rc::ptr_eq(access.sender, &process)));
+        false
+    }));
+    has_sent
+}
+
+/// The state is the other server's, and this one has never seen it.
+#[test]
+fn a_get_of_a_state_that_all_three_have_had_changes_nothing_and_takes_two_round_trips() {
+    for role in 0..3 {
+        play_beside(role, async |pool, [caller, _], dead| {
+            lose(pool, &dead).await;
+            let has_sent_cas = sends_cas(pool, &caller);
+            let taken = round_trips(pool, get(pool, &caller, 0)).await?;
+            require(taken == 2 && !has_sent_cas.get(), &format!("it took {taken} round trips, or sent a CAS"))
+        });
+    }
+}
+
+/// The author dies after one copy. The attestation that the primary has is that of the state before.
+#[test]
+fn a_get_secures_a_state_that_only_two_have_had() {
+    play_beside(2, async |pool, [caller, author], dead| {
+        pool.world.sleep(ms(300)).await;
+        let (third, process) = (dead.clone(), author.process.clone());
+        let dies = upon(pool, move |pool, access, _| {
+            let is_last_copy = Rc::ptr_eq(access.target, &third)
+                && Rc::ptr_eq(access.sender, &process)
+                && matches!(access.verb, Verb::Write { .. } | Verb::Cas { .. });
+            is_last_copy.then(|| (process.pause_until(pool.world.now() + ms(400)), third.lose_power(&pool.world))).is_some()
+        });
+        let read = async {
+            dies.await?;
+            pool.world.sleep(ms(50)).await;
+            let has_sent_cas = sends_cas(pool, &caller);
+            done(get(pool, &caller, 0).await)?;
+            require(has_sent_cas.get(), "the get has left no note")
+        };
+        futures::join!(put(pool, &author, 0), read).1
+    });
+}
+
+/// Each finds the notches and their notes as the other has left them.
+#[test]
+fn two_servers_that_write_in_turn_lose_no_round_trip_to_each_other() {
+    for (role, most) in [(0, 9), (1, 11), (2, 9)] {
+        play_beside(role, async move |pool, callers, dead| {
+            lose(pool, &dead).await;
+            let mut taken = Vec::new();
+            for caller in callers.iter().cycle().take(20) {
+                taken.push(round_trips(pool, put(pool, caller, 0)).await?);
+                pool.world.sleep(ms(1)).await;
+            }
+            // The first turn pages, and a tick of the mender may come between.
+            let slow = taken.iter().filter(|&&it| it > most).count();
+            require(slow <= 5, &format!("the puts took {taken:?} round trips"))
+        });
+    }
+}
+
+#[test]
+fn a_get_waits_for_its_own_check_and_not_for_the_one_before() {
+    const FAR: u32 = 20;
+    play_beside(0, async |pool, [caller, _], dead| {
+        lose(pool, &dead).await;
+        for witness in &pool.network.witnesses {
+            move_away(pool, &witness.process().name, ROUND_TRIP * FAR);
+        }
+        let caller = &caller;
+        let get_after = async |wait: u32| {
+            pool.world.sleep(ROUND_TRIP * 3 * wait).await;
+            round_trips(pool, get(pool, caller, 0)).await
+        };
+        let taken = try_join_all((0..12).map(get_after)).await?;
+        let first = taken[0];
+        require(first >= FAR.into() && taken.iter().all(|&it| it <= first + 2), &format!("they took {taken:?}"))
+    });
+}
