@@ -71,7 +71,8 @@ impl Link {
 
     pub fn hand_over(&mut self, step: &Step) -> Box<Handover> {
         let (after, copied) = oneshot::channel();
-        self.after = Some(after);
+        // Beside a dead box the step has made its only copy, and will take far longer to secure it.
+        self.after = step.has_copies_to_make().then_some(after);
         Box::new(Handover { legacy: step.legacy(), copied, round: self.round.take() })
     }
 

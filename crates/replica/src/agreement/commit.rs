@@ -18,7 +18,7 @@ use crate::step::{Fault, Record, Step};
 
 /// Copies a state that is durable on its primary to every follower, in [order](twin).
 ///
-/// `taken` runs once the first follower has it. `committed` runs once it is committed, and no prompt follower has
+/// `taken` runs once the first follower has it, or the second in its place. `committed` runs once it is committed, and no prompt follower has
 /// anything against it. The copy to a slow second follower goes on behind that call.
 pub async fn commit(
     step: &Step,
@@ -63,9 +63,9 @@ pub async fn commit(
         let early = step.context().host.timeout(step.context().patience(), early);
         futures::join!(primary, early).0?;
     }
-    if is_committed.get() {
-        taken();
-    }
+    let mut taken = Some(taken);
+    let mut tell_if_taken = || taken.take_if(|_| is_committed.get()).map(|taken| taken());
+    tell_if_taken();
     let incoming = async {
         let follows = group.following(state.rank.view).contains(Replica::Incoming);
         if follows { Box::pin(copy_to(Replica::Incoming, Tier::Put)).await } else { Ok(()) }
@@ -90,6 +90,9 @@ pub async fn commit(
     let opposition = || opposition().or(chosen.clone().err());
     let mut committed = Some(committed);
     if let Some(committed) = committed.take_if(|_| is_committed.get() && opposition().is_none()) {
+        if crate::tries(3) {
+            tell_if_taken();
+        }
         committed();
     }
     copies.as_mut().await;
@@ -105,6 +108,14 @@ pub async fn commit(
         let _ = Box::pin(step.mend_summary(follower, Tier::Put)).await;
     }
     Ok(())
+}
+
+impl Step {
+    /// Whether a replica that the step uses is not known to have its latest state.
+    pub fn has_copies_to_make(&self) -> bool {
+        let holders = self.judge(|heard| heard.holding(|vote| Some(vote.rank) == heard.top()));
+        !holders.includes(self.usable()) || !crate::tries(3)
+    }
 }
 
 /// Whether a copy has failed on a box that is neither out nor full: the node has no segment at hand there yet.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
-use fabric::{Broken, Flush, Link, Time};
+use fabric::{Broken, Flush, Link, Ticket, Time};
 use futures::future::{Either, select};
 use layout::BoxId;
 use protocol::{BoxSet, Verdict};
@@ -17,6 +17,9 @@ use crate::node::notch::{self, Failure, Passed, Patience, Witness};
 use crate::node::slowness::Delay;
 use crate::node::standing::{Round, Standing};
 use crate::node::{Era, Node};
+
+/// So many checks of one box begin in each round trip, if that is at least so many ticks.
+const CHECKS_IN_FLIGHT: u32 = 4;
 
 fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
     links.iter().map(|(box_id, link)| (*box_id, &**link)).collect()
@@ -133,7 +136,7 @@ impl Node {
                 let (round, frame) = (begin()?, lease.reader().read(SCRATCH, 0, Flush::No));
                 let rest = node.wait_for_prompt_witnesses(lease);
                 let mut check = pin!(node.check_again(lease, rest));
-                let outcome = match select(check.as_mut(), frame).await {
+                let outcome = match select(check.as_mut(), pin!(node.await_next_check(frame))).await {
                     Either::Left((outcome, _)) => outcome,
                     Either::Right(_) => {
                         let _turn = (!crate::tries(1)).then_some(turn);
@@ -143,6 +146,17 @@ impl Node {
                 outcome.map(|awaited| round.note_awaited(awaited))
             },
         )
+    }
+
+    /// Ends when the box has answered the `frame` of a check. On a slow network it ends sooner, for a call that has just missed
+    /// that check would wait for a whole round trip.
+    async fn await_next_check(&self, frame: Ticket) {
+        let (context, spacing) = (&self.context, self.context.round_trip.get() / CHECKS_IN_FLIGHT);
+        if spacing < context.timing.tick || !crate::tries(5) {
+            _ = frame.await;
+        } else {
+            context.host.timeout(spacing, frame).await;
+        }
     }
 
     /// Steps share one round of `work`, until that says that it begins.

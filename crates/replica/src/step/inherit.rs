@@ -11,7 +11,7 @@
 use std::rc::{Rc, Weak};
 
 use layout::{Bucket, Geometry, Header, Slot, Summary};
-use protocol::{PerReplica, Replica};
+use protocol::{PerReplica, Replica, ReplicaSet};
 
 use crate::node::Era;
 use crate::step::{Blobs, Record, Sight, Step, Words};
@@ -22,6 +22,8 @@ pub struct Legacy {
     /// Without what it had only asked for.
     sights: PerReplica<Sight>,
     blobs: Blobs,
+    /// The replicas whose boxes have passed their check since their slots and notes were read.
+    pub(crate) passed: ReplicaSet,
 }
 
 impl Legacy {
@@ -40,7 +42,7 @@ impl Legacy {
             let record = header.map(|header| Rc::new(Record { header, ..Record::default() }));
             sights[replica] = Sight { slot, summary, record, ..Sight::default() };
         }
-        Legacy { era: Rc::downgrade(era), sights, blobs }
+        Legacy { era: Rc::downgrade(era), sights, blobs, passed: ReplicaSet::EMPTY }
     }
 
     /// For a call that has heard only the replicas whose notes these are.
@@ -72,19 +74,21 @@ impl Step {
             era: Rc::downgrade(self.era()),
             sights: PerReplica(Replica::ALL.map(sight)),
             blobs: self.blobs.borrow().clone(),
+            passed: ReplicaSet::EMPTY,
         }
     }
 
     /// Begins with what an earlier step on this bucket has left, unless that was in another era.
     pub fn inherit(&self, legacy: Legacy) {
         self.has_inherited.set(self.has_inherited() || self.is_of_era(&legacy));
-        self.go_on_from(legacy);
+        self.go_on_from(Legacy { passed: ReplicaSet::EMPTY, ..legacy });
     }
 
     /// The same, for what was heard after all of this step's calls had begun.
     pub fn go_on_from(&self, mut legacy: Legacy) {
         if self.is_of_era(&legacy) {
             self.blobs.replace(std::mem::take(&mut legacy.blobs));
+            self.passed.set(legacy.passed);
             self.catch_up_with(legacy);
         }
     }

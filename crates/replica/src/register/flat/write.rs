@@ -143,10 +143,13 @@ impl<'a> FlatWrite<'_, 'a> {
         self.next
     }
 
-    /// Those whose records are needed before the race: the holder's, and the primary's for its swap.
+    /// Those whose records are needed before the race: the holder's, and the primary's for its swap. If the primary is out,
+    /// the first follower is the next.
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
-        [self.holder(), self.order[0]].into_iter().take(if self.is_at_rest() { 2 } else { 1 })
+        let lacks_primary = self.lacks_primary();
+        let swapped = self.order[usize::from(lacks_primary)];
+        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || lacks_primary { 2 } else { 1 })
     }
 
     /// The replica whose record is believed.
@@ -272,7 +275,9 @@ impl<'a> FlatWrite<'_, 'a> {
 
     /// Swaps a state with these `entries` onto the primary, and copies it. The swap is sent in the first poll, and from then
     /// on the write may have happened. See [`Summary::blind`].
-    pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
+    ///
+    /// In a pair `may_be_built_on` runs after the copy, for to secure the state then takes longer than all that came before.
+    pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool, may_be_built_on: impl FnOnce()) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
         // To give up on a swap costs far more than to give up on a look.
         self.flat.limit = Delay::Suspect;
@@ -310,7 +315,7 @@ impl<'a> FlatWrite<'_, 'a> {
             return Raced::Lost;
         }
         let mut copying = None;
-        if won.is_some() && self.copy(&state, &mut copying).await.is_some() {
+        if won.is_some() && self.copy(&state, &mut copying, may_be_built_on).await.is_some() {
             return Raced::Committed;
         }
         let (era, proposal) = (self.flat.era.clone(), Proposal { state, swap, earmarks });
@@ -348,9 +353,9 @@ impl<'a> FlatWrite<'_, 'a> {
 
     /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
     /// copy that has not ended well.
-    async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
+    async fn copy(&mut self, state: &State, copying: &mut Option<Copying>, copied: impl FnOnce()) -> Option<()> {
         if self.flat.pair.is_some() {
-            return Box::pin(self.copy_in_pair(state, copying)).await;
+            return Box::pin(self.copy_in_pair(state, copying, copied)).await;
         }
         let [_, first, second] = self.order;
         self.hear_record(second).await?;

@@ -3,11 +3,30 @@
 use layout::{Header, State};
 use protocol::Rank;
 
-use super::{Copying, FlatWrite, Identity};
+use super::{Copying, FlatWrite, Identity, Legacy};
 
 impl FlatWrite<'_, '_> {
     fn lacks_second(&self) -> bool {
         self.holder != self.order[2]
+    }
+
+    /// Whether it has only the two followers, so that the next state needs a new view.
+    #[inline]
+    pub fn lacks_primary(&self) -> bool {
+        self.flat.sites[self.order[0] as usize].is_none() && crate::tries(4)
+    }
+
+    /// For a write that [lacks the primary](FlatWrite::lacks_primary), and has changed no note: all that a step needs to begin
+    /// that view at once. The write must not be used afterwards.
+    pub async fn legacy_for_new_view(&mut self) -> Option<Legacy> {
+        self.ask_base(false);
+        for replica in self.sources() {
+            self.hear_record(replica).await?;
+        }
+        let mut legacy = self.legacy();
+        // A write's look at a pair ends with its checks.
+        legacy.passed = self.flat.replicas();
+        Some(legacy)
     }
 
     /// The base as the follower has it, once that record has been heard.
@@ -36,13 +55,16 @@ impl FlatWrite<'_, '_> {
     }
 
     /// Copies a state that is durable on its primary, and secures it. The second follower gets only what that note has chosen.
-    pub(super) async fn copy_in_pair(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
+    pub(super) async fn copy_in_pair(&mut self, state: &State, copying: &mut Option<Copying>, copied: impl FnOnce()) -> Option<()> {
         if !self.lacks_second() {
             self.flat.choose(Identity::of(state)).await?;
             self.flat.check_afresh().await?;
         }
         self.hear_record(self.holder).await?;
         self.copy_to(self.holder, self.held()?, state, copying).await?;
+        if crate::tries(3) {
+            copied();
+        }
         self.flat.secure(Identity::of(state)).await
     }
 }
