@@ -44,5 +44,5 @@ pub async fn add(shared: &Shared, blob: Blob, expires_at_ms: Option<u64>, deadli
         entries.extend(neighbours.iter().copied());
     }
     write.blobs.push((entry, blob));
-    matches!(write.race(entries, false).await, Raced::Committed).then_some(())
+    matches!(write.race(entries, false, || ()).await, Raced::Committed).then_some(())
 }

@@ -1,10 +1,13 @@
 //! What a call costs beside a dead box. `journal/calls-beside-a-dead-box.md` has the figures.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 
 use super::pairs::{ROUND_TRIP, play_beside, round_trips};
 use super::slow::move_away;
 use super::*;
+use crate::machine::Weather;
 
 /// The box dies once all that the servers have left for later has landed, and they find out.
 async fn lose(pool: &Pool, dead: &ModelBox) {
@@ -95,4 +98,64 @@ fn a_get_waits_for_its_own_check_and_not_for_the_one_before() {
         let first = taken[0];
         require(first >= FAR.into() && taken.iter().all(|&it| it <= first + 2), &format!("they took {taken:?}"))
     });
+}
+
+/// The same on a network whose round trip is many ticks long. The key is absent, so the check is all that a get waits for.
+#[test]
+fn on_a_slow_network_a_get_that_has_just_missed_a_check_waits_for_less_than_a_round_trip() {
+    const SLOW: Duration = Duration::from_millis(12);
+    play_beside(0, async |pool, [caller, _], dead| {
+        pool.network.set_weather(Weather { delay: SLOW / 2, is_steady: true, ..Weather::CALM });
+        lose(pool, &dead).await;
+        let caller = &caller;
+        let absent = other_key(pool)?;
+        for _ in 0..30 {
+            done(get(pool, caller, absent).await)?;
+        }
+        let get_after = async |wait: u32| {
+            pool.world.sleep(SLOW / 12 * wait).await;
+            let began = pool.world.now();
+            done(get(pool, caller, absent).await).map(|()| pool.world.now() - began)
+        };
+        let taken = try_join_all((0..24).map(get_after)).await?;
+        require(taken.iter().all(|&it| it < SLOW * 3 / 2), &format!("they took {taken:?}"))
+    });
+}
+
+/// A key of another bucket than key 0.
+fn other_key(pool: &Pool) -> Result<Key, String> {
+    let bucket_of = |key| pool.plan.geometry.locate(&pool.workload.name(key)).0;
+    (1..KEYS).find(|&key| bucket_of(key) != bucket_of(0)).ok_or("all keys share a bucket".into())
+}
+
+#[test]
+fn a_put_whose_primary_is_dead_checks_its_boxes_and_reads_its_records_once() {
+    play_beside(0, async |pool, [caller, _], dead| {
+        kill_all(pool, Role::Mender);
+        lose(pool, &dead).await;
+        // This turns the pages.
+        done(put(pool, &caller, other_key(pool)?).await)?;
+        pool.world.sleep(ms(1)).await;
+        let taken = round_trips(pool, put(pool, &caller, 0)).await?;
+        require(taken <= 11, &format!("it took {taken} round trips"))
+    });
+}
+
+/// One increment begins in each round trip. The first is quick, and the others share steps.
+#[test]
+fn a_write_does_not_wait_until_the_one_before_it_is_secured() {
+    for (role, most) in [(1, 18), (2, 15)] {
+        play_beside(role, async move |pool, [caller, _], dead| {
+            kill_all(pool, Role::Mender);
+            lose(pool, &dead).await;
+            let caller = &caller;
+            done(pool.workload.call(caller, INCREMENT).await)?;
+            let add_after = async |wait: u32| {
+                pool.world.sleep(ms(1) + ROUND_TRIP * wait).await;
+                round_trips(pool, pool.workload.call(caller, INCREMENT)).await
+            };
+            let taken = try_join_all((0..40).map(add_after)).await?;
+            require(taken.iter().all(|&it| it <= most), &format!("role {role}: they took {taken:?}"))
+        });
+    }
 }
