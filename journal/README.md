@@ -94,6 +94,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Frames in rounds](frames-in-rounds.md)
 - [Batching when boxes multiply](scale-window.md)
 - [Calls beside a dead or late box](late-boxes.md)
+- [What a call costs beside a dead box, and why a cluster's rate halved](calls-beside-a-dead-box.md)
 - [What pairs and posts cost a healthy pool](what-pairs-and-posts-cost.md)
 - [Gets through a gateway](gets-through-a-gateway.md)
 - [What bounds a gateway](what-bounds-a-gateway.md)

@@ -78,6 +78,7 @@ pub struct Search {
 }
 
 pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2, attests: false };
+pub const ATTESTED: Search = Search { attests: true, views: 1, ..SMALL };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
 pub const LARGE: [Search; 5] = [
@@ -664,7 +665,7 @@ fn a_box_that_goes_back_with_its_memory_between_two_ticks_can_cost_an_answer() {
 fn a_state_that_is_attested_needs_no_note() {
     let lies = [Lie::Slot, Lie::Medium { from_last: false }, Lie::Box { has_ticked: true }];
     let searches = lies.map(|lie| Search { lie, views: 0, ..SMALL });
-    for search in searches.into_iter().chain([Search { views: 1, ..SMALL }, ONE_VIEW]) {
+    for search in searches.into_iter().chain([ATTESTED, ONE_VIEW]) {
         assert_eq!(exhaust(Search { attests: true, ..search }, 2), Verdict::Passed, "{search:?}");
     }
     for omission in [Omission::BothFollowers, Omission::AttestedRank] {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use layout::Series;
 
 use super::pairs::{ROUND_TRIP, play_beside, round_trips};
 use super::slow::move_away;
@@ -158,4 +159,25 @@ fn a_write_does_not_wait_until_the_one_before_it_is_secured() {
             require(taken.iter().all(|&it| it <= most), &format!("role {role}: they took {taken:?}"))
         });
     }
+}
+
+/// One of its two boxes stalls while the state is being secured, so a step takes over.
+#[test]
+fn an_increment_that_has_passed_its_turn_on_and_is_not_secured_at_once_is_made_once() {
+    play_beside(2, async |pool, [caller, _], dead| {
+        lose(pool, &dead).await;
+        done(pool.workload.call(&caller, INCREMENT).await)?;
+        let (process, dead) = (caller.process.clone(), dead.clone());
+        let stalls = upon(pool, move |pool, access, _| {
+            let is_raise = is_cas(access) && access.verb.span().0 == Series::NOTCH_ADDRESS;
+            let strikes = is_raise && Rc::ptr_eq(access.sender, &process);
+            let stall = |model: &Rc<ModelBox>| {
+                pool.network.cut(Some(process.clone()), Some(model.process()), pool.world.now() + ms(20));
+            };
+            strikes.then(|| pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &dead)).take(1).for_each(stall)).is_some()
+        });
+        done(pool.workload.call(&caller, INCREMENT).await).and(stalls.await)?;
+        // The history judges the sum.
+        done(pool.workload.call(&caller, INCREMENT).await)
+    });
 }
