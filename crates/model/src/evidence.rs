@@ -78,11 +78,12 @@ pub struct Search {
 }
 
 pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2, attests: false };
-pub const ATTESTED: Search = Search { attests: true, views: 1, ..SMALL };
+pub const ATTESTED: Search = Search { attests: true, views: 0, ..SMALL };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
-pub const LARGE: [Search; 5] = [
-    Search { attests: true, ..SMALL },
+pub const LARGE: [Search; 6] = [
+    Search { views: 1, ..ATTESTED },
+    Search { writes: 3, ..ATTESTED },
     Search { writes: 3, ..SMALL },
     Search { lie: Lie::Box { has_ticked: true }, views: 1, ..SMALL },
     Search { lie: Lie::SlotBesideWords { from_last: false }, views: 1, ..SMALL },
@@ -663,13 +664,11 @@ fn a_box_that_goes_back_with_its_memory_between_two_ticks_can_cost_an_answer() {
 
 #[test]
 fn a_state_that_is_attested_needs_no_note() {
-    let lies = [Lie::Slot, Lie::Medium { from_last: false }, Lie::Box { has_ticked: true }];
-    let searches = lies.map(|lie| Search { lie, views: 0, ..SMALL });
-    for search in searches.into_iter().chain([ATTESTED, ONE_VIEW]) {
-        assert_eq!(exhaust(Search { attests: true, ..search }, 2), Verdict::Passed, "{search:?}");
+    for lie in [Lie::Slot, Lie::Medium { from_last: false }, Lie::Box { has_ticked: true }] {
+        assert_eq!(exhaust(Search { lie, ..ATTESTED }, 2), Verdict::Passed, "{lie:?}");
     }
     for omission in [Omission::BothFollowers, Omission::AttestedRank] {
-        let verdict = exhaust(Search { omission, attests: true, views: 0, ..SMALL }, 2);
+        let verdict = exhaust(Search { omission, ..ATTESTED }, 2);
         assert!(matches!(verdict, Verdict::Broken(_)), "{omission:?}: {verdict:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use fabric::{Flush, Ticket};
 use futures::future::join_all;
-use layout::{Array, Bucket, CommitNote, Geometry, NOTE_BYTES, Scratch};
+use layout::{Array, Bucket, CommitNote, Geometry, NOTE_BYTES};
 use protocol::{Copies, Fork, Generation, Heard, Note, Notes, Objection, Rank, Replica, ReplicaSet};
 use smallvec::SmallVec;
 
@@ -21,7 +21,7 @@ impl Reads {
     /// Like a head, a note counts once it is durable.
     pub fn send(lease: &Lease, array: Array, index: u32, count: usize) -> Reads {
         let (link, bytes) = (lease.reader(), count * NOTE_BYTES);
-        let refilled = Scratch::of(link.greeting()).notes_refilled;
+        let refilled = lease.scratch.notes_refilled;
         let (durable, volatile) = addresses(lease, array, index);
         Reads {
             is_refilled: (!lease.has_refilled_notes.get()).then(|| link.read(refilled, 8, Flush::No)),
@@ -278,7 +278,7 @@ impl Words {
 /// Those of a bucket's note on the medium, and of its copy in scratch.
 pub(crate) fn addresses(lease: &Lease, array: Array, index: u32) -> (u64, Option<u64>) {
     let plan = &lease.plan;
-    (plan.note(array, index), Scratch::of(lease.link.greeting()).note(&plan.geometry, array, index))
+    (plan.note(array, index), lease.scratch.note(&plan.geometry, array, index))
 }
 
 pub(crate) fn place(step: &Step, replica: Replica) -> Result<(&Lease, Array), Fault> {

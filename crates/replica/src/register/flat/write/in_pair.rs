@@ -10,13 +10,7 @@ impl FlatWrite<'_, '_> {
         self.holder != self.order[2]
     }
 
-    /// Whether it has only the two followers, so that the next state needs a new view.
-    #[inline]
-    pub fn lacks_primary(&self) -> bool {
-        self.flat.sites[self.order[0] as usize].is_none() && crate::tries(4)
-    }
-
-    /// For a write that [lacks the primary](FlatWrite::lacks_primary), and has changed no note: all that a step needs to begin
+    /// For a write that [needs a new view](FlatWrite::needs_new_view), and has changed no note: all that a step needs to begin
     /// that view at once. The write must not be used afterwards.
     pub async fn legacy_for_new_view(&mut self) -> Option<Legacy> {
         self.ask_base(false);
