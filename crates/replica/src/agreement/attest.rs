@@ -43,7 +43,7 @@ impl Asked {
 
     /// Takes in the `answer`. The node then knows the state to be [secure](crate::agreement::secured::is_secure), if it is attested.
     pub fn hear(&self, era: &Era, bucket: Bucket, answer: &[u8]) {
-        if answer == self.sought.to_le_bytes() || (!crate::tries(8) && answer != [0; 8]) {
+        if answer == self.sought.to_le_bytes() {
             era.secured.note(bucket, self.rank, ReplicaSet::ALL);
         }
     }

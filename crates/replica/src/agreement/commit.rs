@@ -90,9 +90,7 @@ pub async fn commit(
     let opposition = || opposition().or(chosen.clone().err());
     let mut committed = Some(committed);
     if let Some(committed) = committed.take_if(|_| is_committed.get() && opposition().is_none()) {
-        if crate::tries(3) {
-            tell_if_taken();
-        }
+        tell_if_taken();
         committed();
     }
     copies.as_mut().await;
@@ -114,7 +112,7 @@ impl Step {
     /// Whether a replica that the step uses is not known to have its latest state.
     pub fn has_copies_to_make(&self) -> bool {
         let holders = self.judge(|heard| heard.holding(|vote| Some(vote.rank) == heard.top()));
-        !holders.includes(self.usable()) || !crate::tries(3)
+        !holders.includes(self.usable())
     }
 }
 

@@ -135,16 +135,14 @@ impl Passed {
             let Some((witness, word)) = next else { break };
             silent = silent.without(witness);
             check.hear(witness, word.ok().and_then(|word| series.note(witness, word)));
-            if crate::tries(2) {
-                self.guess_note(witness, word.ok());
-            }
+            self.guess_note(witness, word.ok());
         }
         check.is_enough().then_some(()).ok_or(Failure::Witnesses)?;
         let passes = |word: Result<u64, Broken>| {
             let notch = word.ok().and_then(|it| series.notch(it));
             let has_passed = check.confirms(notch, seen);
             // The next securing begins with a CAS from this.
-            self.seen.update(|seen| notch.filter(|_| has_passed && crate::tries(2)).map_or(seen, |it| it.max(seen)));
+            self.seen.update(|seen| notch.filter(|_| has_passed).map_or(seen, |it| it.max(seen)));
             has_passed
         };
         let has_passed = passes(early.word().await) || passes(read_notch().word().await);

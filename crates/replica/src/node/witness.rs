@@ -139,7 +139,7 @@ impl Node {
                 let outcome = match select(check.as_mut(), pin!(node.await_next_check(frame))).await {
                     Either::Left((outcome, _)) => outcome,
                     Either::Right(_) => {
-                        let _turn = (!crate::tries(1)).then_some(turn);
+                        drop(turn);
                         check.await
                     }
                 };
@@ -152,7 +152,7 @@ impl Node {
     /// that check would wait for a whole round trip.
     async fn await_next_check(&self, frame: Ticket) {
         let (context, spacing) = (&self.context, self.context.round_trip.get() / CHECKS_IN_FLIGHT);
-        if spacing < context.timing.tick || !crate::tries(5) {
+        if spacing < context.timing.tick {
             _ = frame.await;
         } else {
             context.host.timeout(spacing, frame).await;

@@ -142,10 +142,10 @@ fn a_put_whose_primary_is_dead_checks_its_boxes_and_reads_its_records_once() {
     });
 }
 
-/// One increment begins in each round trip. The first is quick, and the others share steps.
+/// One increment begins in each round trip. Those that share a state end together, and a state takes nine round trips or more.
 #[test]
 fn a_write_does_not_wait_until_the_one_before_it_is_secured() {
-    for (role, most) in [(1, 18), (2, 15)] {
+    for role in 1..3 {
         play_beside(role, async move |pool, [caller, _], dead| {
             kill_all(pool, Role::Mender);
             lose(pool, &dead).await;
@@ -153,10 +153,13 @@ fn a_write_does_not_wait_until_the_one_before_it_is_secured() {
             done(pool.workload.call(caller, INCREMENT).await)?;
             let add_after = async |wait: u32| {
                 pool.world.sleep(ms(1) + ROUND_TRIP * wait).await;
-                round_trips(pool, pool.workload.call(caller, INCREMENT)).await
+                Ok::<_, String>(u128::from(wait) + round_trips(pool, pool.workload.call(caller, INCREMENT)).await?)
             };
-            let taken = try_join_all((0..40).map(add_after)).await?;
-            require(taken.iter().all(|&it| it <= most), &format!("role {role}: they took {taken:?}"))
+            let mut ends = try_join_all((0..40).map(add_after)).await?;
+            ends.sort_unstable();
+            ends.dedup();
+            let period = (ends[ends.len() - 1] - ends[0]) / (ends.len() as u128 - 1);
+            require(period <= 6, &format!("role {role}: states were answered after {ends:?} round trips"))
         });
     }
 }

@@ -231,7 +231,6 @@ impl<'a> Flat<'a> {
             pair.identity.set(None);
             // Its answer comes with the record's, or while the checks are on their way.
             let may_help = pair.unsecured.is_some()
-                && crate::tries(0)
                 && pair.may_secure
                 && pair.replicas.contains(&self.group.primary(rank.view))
                 && !pair.notes.vouch_for(rank);

@@ -81,7 +81,7 @@ impl<'a> Flat<'a> {
             None => (heard.followed(floor)?, heard.at_rest()),
             Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.notes.promised())),
         };
-        let needs_new_view = self.pair.is_some() && heard.under_way_in_pair().is_none() && crate::tries(4);
+        let needs_new_view = self.pair.is_some() && heard.under_way_in_pair().is_none();
         self.rest_on(&heard, base, holder);
         let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[holder as usize]);

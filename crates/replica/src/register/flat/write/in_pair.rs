@@ -56,9 +56,7 @@ impl FlatWrite<'_, '_> {
         }
         self.hear_record(self.holder).await?;
         self.copy_to(self.holder, self.held()?, state, copying).await?;
-        if crate::tries(3) {
-            copied();
-        }
+        copied();
         self.flat.secure(Identity::of(state)).await
     }
 }
