@@ -11,8 +11,8 @@
 //! Witnesses expose a box that has been secured since its image. [`notch`](crate::notch) has a model of how.
 
 use protocol::{
-    Answer, Attestation, Floor, Copies, Copying, Evidence, Generation, Group, Heard, Membership, Name, Note, Notes, Objection,
-    Rank, Read, Replica, ReplicaSet, View, Vote,
+    Answer, Attestation, Copies, Copying, Evidence, Floor, Generation, Group, Heard, Membership, Name, Note,
+    Notes, Objection, Rank, Read, Replica, ReplicaSet, View, Vote,
 };
 use stateright::{Model, Property};
 
@@ -77,7 +77,8 @@ pub struct Search {
     pub attests: bool,
 }
 
-pub const SMALL: Search = Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2, attests: false };
+pub const SMALL: Search =
+    Search { omission: Omission::Nothing, lie: Lie::Slot, writes: 2, views: 2, attests: false };
 pub const ATTESTED: Search = Search { attests: true, views: 0, ..SMALL };
 #[cfg(test)]
 const ONE_VIEW: Search = Search { writes: 3, views: 0, ..SMALL };
@@ -501,7 +502,11 @@ impl Search {
         });
         if is_attested && heard.followed_in_pair(rank).is_some() {
             let is_stale = !ledger.descends(latest, ledger.committed());
-            actions.push(Action::Begin(vec![if is_stale { Task::StaleAnswer } else { Task::Answer(latest) }]));
+            actions.push(Action::Begin(vec![if is_stale {
+                Task::StaleAnswer
+            } else {
+                Task::Answer(latest)
+            }]));
         }
         let is_settled = (read == Read::Committed(rank) && heard.straggler(rank).is_none()) || is_vouched_for;
         for usable in quorums().filter(|&it| replicas.includes(it) && ledger.writes() < self.writes) {

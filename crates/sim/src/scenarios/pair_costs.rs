@@ -51,7 +51,9 @@ fn a_get_secures_a_state_that_only_two_have_had() {
             let is_last_copy = Rc::ptr_eq(access.target, &third)
                 && Rc::ptr_eq(access.sender, &process)
                 && matches!(access.verb, Verb::Write { .. } | Verb::Cas { .. });
-            is_last_copy.then(|| (process.pause_until(pool.world.now() + ms(400)), third.lose_power(&pool.world))).is_some()
+            is_last_copy
+                .then(|| (process.pause_until(pool.world.now() + ms(400)), third.lose_power(&pool.world)))
+                .is_some()
         });
         let read = async {
             dies.await?;
@@ -97,7 +99,10 @@ fn a_get_waits_for_its_own_check_and_not_for_the_one_before() {
         };
         let taken = try_join_all((0..12).map(get_after)).await?;
         let first = taken[0];
-        require(first >= FAR.into() && taken.iter().all(|&it| it <= first + 2), &format!("they took {taken:?}"))
+        require(
+            first >= FAR.into() && taken.iter().all(|&it| it <= first + 2),
+            &format!("they took {taken:?}"),
+        )
     });
 }
 
@@ -153,7 +158,9 @@ fn a_write_does_not_wait_until_the_one_before_it_is_secured() {
             done(pool.workload.call(caller, INCREMENT).await)?;
             let add_after = async |wait: u32| {
                 pool.world.sleep(ms(1) + ROUND_TRIP * wait).await;
-                Ok::<_, String>(u128::from(wait) + round_trips(pool, pool.workload.call(caller, INCREMENT)).await?)
+                Ok::<_, String>(
+                    u128::from(wait) + round_trips(pool, pool.workload.call(caller, INCREMENT)).await?,
+                )
             };
             let mut ends = try_join_all((0..40).map(add_after)).await?;
             ends.sort_unstable();
@@ -177,7 +184,11 @@ fn an_increment_that_has_passed_its_turn_on_and_is_not_secured_at_once_is_made_o
             let stall = |model: &Rc<ModelBox>| {
                 pool.network.cut(Some(process.clone()), Some(model.process()), pool.world.now() + ms(20));
             };
-            strikes.then(|| pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &dead)).take(1).for_each(stall)).is_some()
+            strikes
+                .then(|| {
+                    pool.network.boxes.iter().filter(|it| !Rc::ptr_eq(it, &dead)).take(1).for_each(stall)
+                })
+                .is_some()
         });
         done(pool.workload.call(&caller, INCREMENT).await).and(stalls.await)?;
         // The history judges the sum.

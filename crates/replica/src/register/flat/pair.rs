@@ -241,7 +241,11 @@ impl<'a> Flat<'a> {
     /// Whether all three replicas are known to have had the state at `rank`, which the call [rests on](Flat::rest_on).
     pub(super) async fn is_attested(&self, rank: Rank) -> Option<bool> {
         if let Some(asked) = &self.pair.as_ref()?.attestation {
-            asked.hear(self.era, self.bucket, self.answer(self.group.primary(rank.view), &asked.ticket).await?);
+            asked.hear(
+                self.era,
+                self.bucket,
+                self.answer(self.group.primary(rank.view), &asked.ticket).await?,
+            );
         }
         Some(self.era.secured.has(self.bucket, rank, ReplicaSet::ALL))
     }

@@ -152,7 +152,11 @@ impl<'a> FlatWrite<'_, 'a> {
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
         let swapped = self.flat.first_from(self.order[0]);
-        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || self.needs_new_view { 2 } else { 1 })
+        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || self.needs_new_view {
+            2
+        } else {
+            1
+        })
     }
 
     /// The replica whose record is believed.
@@ -280,7 +284,12 @@ impl<'a> FlatWrite<'_, 'a> {
     /// on the write may have happened. See [`Summary::blind`].
     ///
     /// In a pair `may_be_built_on` runs after the copy, for to secure the state then takes longer than all that came before.
-    pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool, may_be_built_on: impl FnOnce()) -> Raced {
+    pub async fn race(
+        &mut self,
+        entries: SmallVec<[Entry; 2]>,
+        blind: bool,
+        may_be_built_on: impl FnOnce(),
+    ) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
         // To give up on a swap costs far more than to give up on a look.
         self.flat.limit = Delay::Suspect;
@@ -356,7 +365,12 @@ impl<'a> FlatWrite<'_, 'a> {
 
     /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
     /// copy that has not ended well.
-    async fn copy(&mut self, state: &State, copying: &mut Option<Copying>, copied: impl FnOnce()) -> Option<()> {
+    async fn copy(
+        &mut self,
+        state: &State,
+        copying: &mut Option<Copying>,
+        copied: impl FnOnce(),
+    ) -> Option<()> {
         if self.flat.pair.is_some() {
             return Box::pin(self.copy_in_pair(state, copying, copied)).await;
         }

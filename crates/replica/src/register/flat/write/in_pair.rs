@@ -38,7 +38,11 @@ impl FlatWrite<'_, '_> {
         self.hear_record(self.holder).await?;
         let base = self.held()?;
         let is_named = self.flat.pair.as_ref()?.notes.name(base.name());
-        if is_named || self.flat.is_attested(base.mark.rank).await? { Some(()) } else { self.flat.choose(base).await }
+        if is_named || self.flat.is_attested(base.mark.rank).await? {
+            Some(())
+        } else {
+            self.flat.choose(base).await
+        }
     }
 
     /// See [`vouch_for_base`](crate::step::voucher::vouch_for_base).
@@ -49,7 +53,12 @@ impl FlatWrite<'_, '_> {
     }
 
     /// Copies a state that is durable on its primary, and secures it. The second follower gets only what that note has chosen.
-    pub(super) async fn copy_in_pair(&mut self, state: &State, copying: &mut Option<Copying>, copied: impl FnOnce()) -> Option<()> {
+    pub(super) async fn copy_in_pair(
+        &mut self,
+        state: &State,
+        copying: &mut Option<Copying>,
+        copied: impl FnOnce(),
+    ) -> Option<()> {
         if !self.lacks_second() {
             self.flat.choose(Identity::of(state)).await?;
             self.flat.check_afresh().await?;
