@@ -15,7 +15,7 @@ use foldhash::fast::FixedState;
 use layout::{BoxId, Bucket, Fingerprint};
 use protocol::{Replica, Timeline};
 use replica::Era;
-use replica::register::{Flat, Latest};
+use replica::register::{Allowance, Flat, Latest};
 use smallvec::SmallVec;
 
 use crate::read::quick_get::{AtHand, QuickGet};
@@ -61,9 +61,10 @@ struct Row<T> {
     era: Rc<Era>,
     bucket: Bucket,
     fingerprint: Fingerprint,
+    allowance: Allowance,
     slots: [Ticket; 3],
     /// A check of the clock that has gone with the look, and a time before it was sent.
-    check: Option<(Ticket, Time)>,
+    check: Option<((Replica, Ticket), Time)>,
 }
 
 /// Makes gets for callers that are each named by a `T`.
@@ -97,18 +98,18 @@ impl<T: Copy + 'static> Getter<T> {
         }
     }
 
-    fn send_look(&self, shared: &Rc<Shared>, mut get: Get, caller: T) -> Option<()> {
+    fn send_look(&self, shared: &Rc<Shared>, get: Get, caller: T) -> Option<()> {
         (get.key.len() <= KEY_BYTES_MAX && !shared.knows_of_leaving(&get.key)).then_some(())?;
         let (server, era) = (shared.admit_owned()?, shared.node.era());
         let (bucket, fingerprint) = era.map.locate(&get.key);
         let flat = Flat::begin(&shared.node, &era, bucket, get.deadline)?;
-        get.deadline = flat.deadline();
+        let allowance = flat.allowance();
         let slots =
             flat.ask(|link, address, length, flush| shared.same_reads.read(link, address, length, flush));
         let check = shared
             .reads_deadlines
             .asks()
-            .then(|| (flat.ask_clock(Replica::A).1, shared.context().tick_at.get()));
+            .then(|| (flat.ask_clock(Replica::A), shared.context().tick_at.get()));
         let boxes = [Replica::A, Replica::B, Replica::C].map(|replica| flat.lease(replica).box_id);
         let mut lanes = self.lanes.borrow_mut();
         let lane = *self.lane_of.borrow_mut().entry(boxes).or_insert_with(|| {
@@ -118,7 +119,7 @@ impl<T: Copy + 'static> Getter<T> {
         if lanes[lane].is_empty() {
             self.wake();
         }
-        lanes[lane].push_back(Row { caller, get, server, era, bucket, fingerprint, slots, check });
+        lanes[lane].push_back(Row { caller, get, server, era, bucket, fingerprint, allowance, slots, check });
         Some(())
     }
 
@@ -168,7 +169,7 @@ impl<T: Copy + 'static> Getter<T> {
 impl<T> Row<T> {
     /// It has all three replicas, so what its first look shows needs no [confirming](Flat::confirm).
     fn flat(&self) -> Option<Flat<'_>> {
-        Flat::begin(&self.server.0.node, &self.era, self.bucket, self.get.deadline)
+        Flat::resume(&self.server.0.node, &self.era, self.bucket, self.allowance)
     }
 
     fn quick(&self) -> QuickGet<'_> {
@@ -193,7 +194,7 @@ impl<T> Row<T> {
             return declined;
         }
         if let Some((check, _)) = &self.check
-            && ready!(pin!(flat.hear_clock((Replica::A, check.clone()))).poll(task)).is_none()
+            && ready!(pin!(flat.hear_clock(check.clone())).poll(task)).is_none()
         {
             return declined;
         }
