@@ -32,6 +32,7 @@ mod script_batches;
 mod slow_scripts;
 mod snapshots;
 mod socket;
+mod stopped_clocks;
 mod switches;
 mod times;
 mod tracking;

@@ -1,7 +1,7 @@
 //! What a salvage costs a large collection: only the elements that are gone.
 
 use bytes::Bytes;
-use client::{Error, Expiry, HashSlot, Server};
+use client::{Error, Expiry, HashSlot, Server, Update, ValueKind};
 use tree::Node;
 
 use super::answers::said;
@@ -117,23 +117,116 @@ fn a_salvage_that_drops_a_node_gives_errors_and_then_costs_only_what_that_node_h
     }
 }
 
+/// Renames a collection, and has a salvage undo that in the bucket of its old name. Returns the new one.
+///
+/// If the pool is `left_in_doubt`, the tether lacks the new name too, and no mender runs to tie it again.
+async fn bring_back_old_name(pool: &Rc<Pool>, server: &Server, left_in_doubt: bool) -> Result<&'static str, String> {
+    let (renamed, bucket) = (neighbour(pool), pool.plan.geometry.locate(KEY.as_bytes()).0);
+    fill(server, KEY).await?;
+    has_only_live_nodes(pool).await?;
+    kill_all(pool, Role::Mender);
+    let tether = hidden_keys(server).await?.into_iter().min_by_key(Bytes::len).ok_or("no tether")?;
+    let old_leads = said(server.get(&tether).await)?.ok_or("no tether")?.value;
+    let (_, mover) = another_server(pool).await?;
+    let [holders @ .., lagging] = boxes_of(pool, &mover, bucket).await;
+    without(pool, &mover, &lagging, rename(&mover.server, KEY, renamed)).await?;
+    for model in holders {
+        pool.auditor.damaged.borrow_mut().push(model.address.clone());
+        model.overwrite(slot_on(pool, &model, bucket), &[0xa5; layout::SLOT_BYTES]);
+    }
+    mend_what_can_be(pool).await?;
+    let is_in_doubt = || server.node().map().partitions.iter().any(|it| it.membership.may_have_lost_tethers());
+    let last_mender = async {
+        while left_in_doubt && !is_in_doubt() {
+            pool.world.sleep(ms(1)).await;
+        }
+        left_in_doubt.then(|| kill_all(pool, Role::Mender));
+    };
+    futures::join!(salvage(pool, bucket), last_mender).0?;
+    scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
+    if left_in_doubt {
+        scene(is_in_doubt(), "the tethers have been tied")?;
+        let set_back = move |it: &mut Update, key: &Bytes| it.put_kind(key, old_leads.clone(), ValueKind::HIDDEN, None);
+        said(server.update([tether.clone()], move |it| set_back(it, &tether)).await)?;
+    }
+    Ok(renamed)
+}
+
+/// The operator's command has been interrupted, and a client does `harm` to the old name before that is run again.
+fn after_harm_to_the_old_name(harm: impl AsyncFn(&Server) -> Result<(), String> + Clone + 'static) {
+    for left_in_doubt in [false, true] {
+        let harm = harm.clone();
+        play_roomy(async move |pool, server| {
+            let renamed = bring_back_old_name(pool, &server, left_in_doubt).await?;
+            pool.world.sleep(ms(3000)).await;
+            harm(&server).await?;
+            pool.world.sleep(ms(3000)).await;
+            if left_in_doubt {
+                mend_what_can_be(pool).await?;
+            }
+            require(read_cold(pool, renamed).await? == 80, "a write is missing")?;
+            rescue(pool).await?;
+            has_only_live_nodes(pool).await?;
+            require(read_cold(pool, renamed).await? == 80, "a write is missing")
+        });
+    }
+}
+
+#[test]
+fn to_delete_an_old_name_that_is_back_costs_the_new_one_nothing() {
+    after_harm_to_the_old_name(async |server| said(server.delete(KEY).await).map(drop));
+}
+
+#[test]
+fn to_write_an_old_name_that_is_back_costs_the_new_one_nothing() {
+    after_harm_to_the_old_name(async |server| fill(server, KEY).await);
+}
+
+#[test]
+fn the_expiry_of_an_old_name_that_is_back_costs_the_new_one_nothing() {
+    after_harm_to_the_old_name(async |server| {
+        said(server.expire(KEY, Expiry::After(ms(100))).await)?;
+        server.node().context.host.sleep(ms(200)).await;
+        said(grow(server, KEY, 1).await).map(drop)
+    });
+}
+
+#[test]
+fn to_rename_an_old_name_that_is_back_costs_the_new_one_nothing() {
+    after_harm_to_the_old_name(async |server| {
+        for [from, to] in [[KEY, "{room}1"], ["{room}1", "{room}2"], ["{room}2", "{room}3"], ["{room}3", "lobby"]] {
+            rename(server, from, to).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lost_tether_keeps_no_other_root_of_its_bucket_from_being_tied() {
+    for spoilt in 0..2 {
+        play_roomy(async move |pool, server| {
+            let (keys, mut tethers) = (["{room}0", "{room}1"], Vec::new());
+            for key in keys {
+                fill(&server, key).await?;
+                has_only_live_nodes(pool).await?;
+                let others = hidden_keys(&server).await?.into_iter().filter(|it| !tethers.contains(it));
+                tethers.push(others.min_by_key(Bytes::len).ok_or("no tether")?);
+            }
+            kill_all(pool, Role::Mender);
+            let (lost, dropped) = (tethers[spoilt].clone(), &tethers[1 - spoilt]);
+            let spoil = move |it: &mut Update| it.put_kind(&lost, "noise".into(), ValueKind::HIDDEN, None);
+            said(server.update([tethers[spoilt].clone()], spoil).await)?;
+            said(server.delete(dropped).await)?;
+            let named = rescue(pool).await?;
+            require(named.iter().all(|it| it.starts_with(keys[spoilt])), &format!("it says {named:?}"))
+        });
+    }
+}
+
 #[test]
 fn a_salvage_that_brings_back_the_old_name_of_a_collection_costs_the_new_one_nothing() {
     play_roomy(async |pool, server| {
-        let (renamed, bucket) = (neighbour(pool), pool.plan.geometry.locate(KEY.as_bytes()).0);
-        fill(&server, KEY).await?;
-        has_only_live_nodes(pool).await?;
-        kill_all(pool, Role::Mender);
-        let (_, mover) = another_server(pool).await?;
-        let [holders @ .., lagging] = boxes_of(pool, &mover, bucket).await;
-        without(pool, &mover, &lagging, rename(&mover.server, KEY, renamed)).await?;
-        for model in holders {
-            pool.auditor.damaged.borrow_mut().push(model.address.clone());
-            model.overwrite(slot_on(pool, &model, bucket), &[0xa5; layout::SLOT_BYTES]);
-        }
-        mend_what_can_be(pool).await?;
-        salvage(pool, bucket).await?;
-        scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
+        let renamed = bring_back_old_name(pool, &server, false).await?;
         // It lacks no node yet.
         require(check(pool).await?.problems.iter().any(|it| it.contains(KEY)), "the check does not name it")?;
 

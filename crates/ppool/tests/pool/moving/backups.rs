@@ -332,6 +332,35 @@ fn a_copier_that_holds_the_lock_keeps_every_file_and_holds_no_backup_up() {
     eventually("it is pruned", || !vault.files().contains(&listed[0]));
 }
 
+/// The copier lists the files before a prune, and reads them after it. No order of reading can do worse.
+#[test]
+fn a_copier_without_the_lock_gets_every_point_that_keep_has_not_given_up() {
+    let (vault, mut round) = (Vault::start(&[]), 0);
+    vault.pool.redis().write(0..500, 0, 100);
+    vault.back_up();
+    for prune in 0..3 {
+        let (mut listed, mut times) = (Vec::new(), Vec::new());
+        eventually("it is pruned", || {
+            round += 1;
+            vault.pool.redis().write(0..10, round, 100);
+            vault.pool.run(&["backup", &vault.directory]);
+            (listed, times) = (vault.files(), vault.times());
+            vault.pool.run(&["backup", &vault.directory, "--keep", "1s"]);
+            vault.files()[0] != listed[0]
+        });
+        let copy = vault.pool.path(&format!("copy{prune}"));
+        fs::create_dir(&copy).unwrap();
+        for file in listed.iter().filter(|file| fs::exists(file).unwrap()) {
+            fs::copy(file, file.replace(&vault.directory, &copy)).unwrap();
+        }
+        times.retain(|time| vault.times().contains(time));
+        let verified = succeeds(&mut ppool(&["backups", &copy, "--verify"]));
+        assert_eq!(Vec::from_iter(verified.lines().map(|line| line.split(' ').next().unwrap())), times);
+        vault.spare.run(&["import", &copy]);
+        assert_same(contents(&mut vault.spare.redis()), contents(&mut vault.pool.redis()));
+    }
+}
+
 /// Holds the pool's cut until a backup has met it, which must then wait. `begin` is called once it is held.
 fn hold_cut(vault: &Vault, begin: impl Fn()) {
     let said = || fs::read_to_string(vault.pool.path("backup.log")).unwrap();
