@@ -30,7 +30,7 @@ A loss is followed from point to point by the collection's nodes as well as its 
 
 ## A copier without the lock
 
-A copier lists the files, and reads them later, in any order and after any time. A prune could free room and keep such a copy whole, by the fourth option, which an independent tester thought of. It was rejected for its cost. None of these was built.
+A copier lists the files, and reads them later, in any order and after any time. An independent tester thought of the fourth option. Only the last was built.
 
 | option | why not |
 |---|---|
@@ -39,5 +39,8 @@ A copier lists the files, and reads them later, in any order and after any time.
 | Wait while another process has a file open. | A copier has none open between two files, and one on another machine is not seen. |
 | Remove no name, but rename over each old one a hard link to the new full file. | That frees the blocks, and a copier that opens a listed name late gets a full point on which the later differences rest. But files would change, and readers would have to go by the footer and not the name. The names pile up, 60,000 in a week at one point every 10 s, and each prune must link them all anew. A copier that does not keep hard links copies the full file once for each. |
 | Give the first full file one fixed name, and replace it by a rename. | It is cheaper and weaker: a copy always restores some point, but maybe not the latest. That file would change too. |
+| Keep a second file with the latest point and all that it rests on, append to it, and replace it by a rename. | That is whole for any copier and any prune. But it takes up to two more full points of room, writes everything three times, and each run of `rsync` would read all of it again. |
+| **`backup` makes full points, and `--keep` deletes only whole lineages.** | Chosen. It [costs room](bugs/a-copy-beside-a-prune-is-broken.md), and no file changes. |
 
-So the copier takes the lock that our own readers take, or copies a snapshot of the file system.
+**No design covers `ppool prune` while files never change.** Let a copier have read all of its list but one difference, when a prune gives that one up. Whatever the prune writes under a new name, the copier never sees.
+So that name must stay, with its bytes or with others, and the copier may be at any name. A prune that is told to free the room now can do neither. There the copier takes the lock that our own readers take, or copies a snapshot.

@@ -167,6 +167,11 @@ impl Points {
         self.numbered(self.0.iter().rfind(|it| moment.is_none_or(|moment| it.moment <= moment))?.number)
     }
 
+    /// The last full one that is no later than `point`.
+    pub fn full_by(&self, point: Point) -> Option<Point> {
+        self.0.iter().copied().rfind(|it| it.number <= point.number && !it.is_difference)
+    }
+
     /// The files that a point is made of, from its own back to a full one. The error is the number of one that is missing.
     pub fn lineage(&self, point: Point) -> Result<Vec<Point>, u64> {
         let mut lineage = vec![point];

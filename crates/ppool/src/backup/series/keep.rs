@@ -17,7 +17,7 @@ use super::chain::Chain;
 use super::directory::{Directory, Point};
 use super::format::{Draft, Footer, Heading, Origin, Writer};
 use super::inventory::{Changes, Inventory};
-use super::prune::give_up_before;
+use super::prune::{First, give_up_before};
 use crate::backup::args::Args;
 use crate::backup::partial::Partial;
 use crate::backup::pass::{Cutter, Hand, repeating};
@@ -30,8 +30,8 @@ use crate::stop::Stop;
 
 /// Looking through the directory may take one part in so many of the time.
 const LOOKING_SHARE: u32 = 100;
-/// A prune writes a full backup, so it waits until it gives up this part of the time that is kept.
-const PRUNED_SHARE: u32 = 4;
+/// Full backups are at least this part of the time that is kept apart.
+const FULL_SHARE: u32 = 4;
 const PRUNE_AFTER_FAILURE: Duration = Duration::from_secs(60);
 /// Prunes that fail may take one part in so many of the time.
 const FAILING_SHARE: u32 = 10;
@@ -62,7 +62,7 @@ pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) 
     let last = directory.points(&directory.hold()?)?.last_by(None);
     rounds.note_earlier(last.map_or(Earlier::Nothing, |point| Earlier::Whole(point.moment)));
     rounds.serve_metrics(metrics)?;
-    let mut keeper = Keeper::resume(&directory, origin, Moment(now.earliest_ms()))?;
+    let mut keeper = Keeper::resume(&directory, origin, keep, Moment(now.earliest_ms()))?;
     if last.is_some() && (keeper.last.is_none() || keeper.check_last().is_err()) {
         rounds.note_earlier(Earlier::Broken);
     }
@@ -70,15 +70,15 @@ pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) 
     let (cutter, mut pruner) = (Cutter::new(&args, Some(&stop)), None::<JoinHandle<()>>);
     let Some(every) = every else {
         say!("{}", repeating(|| in_turn(&stop, || keeper.add_point(&cutter)))?)?;
-        if let Some(before) = keeper.due_prune(keep) {
-            say!("{}", give_up_before(&directory, before)?)?;
+        if let Some(before) = keeper.due_prune() {
+            say!("{}", give_up_before(&directory, before, First::Full)?)?;
         }
         return Ok(keeper.check_last()?);
     };
     let failure = rounds.run(every, &stop, || {
         // It comes first, for it may be what makes room.
         if pruner.as_ref().is_none_or(JoinHandle::is_finished) {
-            pruner = keeper.due_prune(keep).map(|before| prune_aside(directory.clone(), before));
+            pruner = keeper.due_prune().map(|before| prune_aside(directory.clone(), before));
         }
         tracing::info!("{}", keeper.add_point(&cutter)?);
         Ok(keeper.check_last()?)
@@ -91,7 +91,7 @@ pub fn backup(BackupArgs { args, directory, every, keep, metrics }: BackupArgs) 
 
 fn prune_aside(directory: Directory, before: Moment) -> JoinHandle<()> {
     let began = Instant::now();
-    thread::spawn(move || match give_up_before(&directory, before) {
+    thread::spawn(move || match give_up_before(&directory, before, First::Full) {
         Ok(said) => tracing::info!("{said}"),
         Err(error) => {
             tracing::error!("cannot prune, and will try again: {error:#}");
@@ -103,6 +103,7 @@ fn prune_aside(directory: Directory, before: Moment) -> JoinHandle<()> {
 struct Keeper<'a> {
     directory: &'a Directory,
     origin: Origin,
+    keep: Option<Duration>,
     /// For each partition.
     marks: Vec<Mutex<Marks>>,
     inventory: Inventory,
@@ -116,10 +117,16 @@ struct Keeper<'a> {
 
 impl<'a> Keeper<'a> {
     /// Goes on from the directory's last point, if all of that can be read.
-    fn resume(directory: &'a Directory, origin: Origin, passed: Moment) -> Result<Keeper<'a>> {
+    fn resume(
+        directory: &'a Directory,
+        origin: Origin,
+        keep: Option<Duration>,
+        passed: Moment,
+    ) -> Result<Keeper<'a>> {
         let mut keeper = Keeper {
             directory,
             origin,
+            keep,
             marks: Vec::new(),
             inventory: Inventory::default(),
             last: None,
@@ -160,38 +167,52 @@ impl<'a> Keeper<'a> {
         Incomplete::unless_none(&damaged, "the backup restores only the other keys")
     }
 
-    /// A difference would be of no use if somebody has deleted a file that it rests on.
-    fn look_for_gaps(&mut self) -> Result<()> {
+    /// Forgets the last point if the next is to be a full one. A difference would be of no use if somebody has deleted a file
+    /// that it rests on.
+    fn review_lineage(&mut self) -> Result<()> {
         let began = Instant::now();
         let Some((last, _)) = self.last.filter(|_| began >= self.next_look) else { return Ok(()) };
         let points = self.directory.points(&self.directory.hold()?)?;
         let found = points.last_by(None).filter(|it| it.number == last.number).ok_or(last.number);
-        if let Err(number) = found.and_then(|last| points.lineage(last)) {
-            tracing::error!(
-                "backup number {number} is gone from {}, so the next will be a full one",
-                self.directory
-            );
-            self.forget();
+        match found.and_then(|last| points.lineage(last)) {
+            Ok(lineage) if self.is_long_enough(&lineage) => self.forget(),
+            Ok(_) => {}
+            Err(number) => {
+                tracing::error!(
+                    "backup number {number} is gone from {}, so the next will be a full one",
+                    self.directory
+                );
+                self.forget();
+            }
         }
         self.next_look = began + began.elapsed() * LOOKING_SHARE;
         Ok(())
     }
 
+    /// `--keep` deletes a full point only with all that rest on it. So another is due once the lineage is as old as what is
+    /// kept, and sooner if its differences take more room than that would.
+    fn is_long_enough(&self, lineage: &[Point]) -> bool {
+        let (Some(keep), [differences @ .., full]) = (self.keep, lineage) else { return false };
+        let has_age = |age| lineage.iter().any(|it| it.moment <= self.passed.before(age));
+        let bytes = |point: &Point| self.directory.path(*point).metadata().map_or(0, |it| it.len());
+        has_age(keep)
+            || (has_age(keep / FULL_SHARE) && differences.iter().map(bytes).sum::<u64>() > bytes(full))
+    }
+
     /// It goes by the time of the last point, so that backups which have stopped are not pruned away. But as with a key, that
     /// time must have come by every clock.
-    fn due_prune(&self, keep: Option<Duration>) -> Option<Moment> {
-        let ((last, _), keep) = self.last.zip(keep)?;
-        let (points, now) =
-            (self.directory.points(&self.directory.hold().ok()?).ok()?, last.moment.min(self.passed));
-        let is_worth_it =
-            points.0.iter().skip(1).any(|it| it.moment <= now.before(keep + keep / PRUNED_SHARE));
-        is_worth_it.then(|| now.before(keep))
+    fn due_prune(&self) -> Option<Moment> {
+        let ((last, _), keep) = self.last.zip(self.keep)?;
+        let points = self.directory.points(&self.directory.hold().ok()?).ok()?;
+        let before = last.moment.min(self.passed).before(keep);
+        let first = points.full_by(points.last_by(Some(before))?)?;
+        (first != points.0[0]).then_some(before)
     }
 
     /// Returns what to tell the operator.
     fn add_point(&mut self, cutter: &Cutter) -> Result<String> {
         let began = Instant::now();
-        self.look_for_gaps()?;
+        self.review_lineage()?;
         let (directory, origin, marks) = (self.directory, self.origin, &self.marks);
         let cannot_write = || format!("cannot write to {directory}");
         let (partial, job) = (

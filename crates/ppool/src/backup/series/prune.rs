@@ -31,17 +31,30 @@ pub struct PruneArgs {
 }
 
 pub fn prune(PruneArgs { directory, before }: PruneArgs) -> Result<()> {
-    say!("{}", give_up_before(&Directory::at(&directory)?, before)?)
+    say!("{}", give_up_before(&Directory::at(&directory)?, before, First::Any)?)
+}
+
+/// Which points may become the first.
+#[derive(Clone, Copy)]
+pub(super) enum First {
+    /// A difference is made full, in a new file. Whoever has listed the files before must [hold](Directory::hold) them.
+    Any,
+    /// No point that stays loses a file that it rests on, so a copier needs no lock.
+    Full,
 }
 
 /// Keeps the point that a restore to `moment` would take, and all later ones. Returns what to tell the operator.
 ///
 /// If the latest point lacks parts of a collection, the last that has it whole stays too, and it fails.
-pub(super) fn give_up_before(directory: &Directory, moment: Moment) -> Result<String> {
+pub(super) fn give_up_before(directory: &Directory, moment: Moment, first: First) -> Result<String> {
     let hold = directory.hold()?;
     let points = directory.some_points(&hold)?;
     let has_spares = |first: &Point| points.0.iter().any(|file| is_spare(*file, *first));
-    let Some(wanted) = points.last_by(Some(moment)).filter(has_spares) else {
+    let first_for = |point| match first {
+        First::Any => Some(point),
+        First::Full => points.full_by(point),
+    };
+    let Some(wanted) = points.last_by(Some(moment)).and_then(first_for).filter(has_spares) else {
         return Ok(format!("there is nothing to prune; the first backup is of {}", points.0[0].moment));
     };
     let checked = Checked::read(directory, &points, wanted)?;
@@ -50,7 +63,7 @@ pub(super) fn give_up_before(directory: &Directory, moment: Moment) -> Result<St
     needed.retain(|_, point| point.number < wanted.number);
     let Some(&first) = needed.values().min() else { return checked.delete_earlier(directory, hold) };
     drop(checked);
-    if has_spares(&first) {
+    if let Some(first) = first_for(first).filter(has_spares) {
         Checked::read(directory, &points, first)?.delete_earlier(directory, hold)?;
     }
     let outcome = format!("the backups from {} on stay, as that is the last without this loss", first.moment);

@@ -338,7 +338,7 @@ fn a_copier_without_the_lock_gets_every_point_that_keep_has_not_given_up() {
     let (vault, mut round) = (Vault::start(&[]), 0);
     vault.pool.redis().write(0..500, 0, 100);
     vault.back_up();
-    for prune in 0..3 {
+    for _ in 0..3 {
         let (mut listed, mut times) = (Vec::new(), Vec::new());
         eventually("it is pruned", || {
             round += 1;
@@ -348,17 +348,35 @@ fn a_copier_without_the_lock_gets_every_point_that_keep_has_not_given_up() {
             vault.pool.run(&["backup", &vault.directory, "--keep", "1s"]);
             vault.files()[0] != listed[0]
         });
-        let copy = vault.pool.path(&format!("copy{prune}"));
-        fs::create_dir(&copy).unwrap();
-        for file in listed.iter().filter(|file| fs::exists(file).unwrap()) {
-            fs::copy(file, file.replace(&vault.directory, &copy)).unwrap();
-        }
+        let copy = copy_what_is_left(&vault, &listed);
         times.retain(|time| vault.times().contains(time));
         let verified = succeeds(&mut ppool(&["backups", &copy, "--verify"]));
         assert_eq!(Vec::from_iter(verified.lines().map(|line| line.split(' ').next().unwrap())), times);
         vault.spare.run(&["import", &copy]);
         assert_same(contents(&mut vault.spare.redis()), contents(&mut vault.pool.redis()));
     }
+}
+
+/// docs/known-issues.md. The full point that this prune makes is not on the copier's list.
+#[test]
+#[should_panic(expected = "the copy cannot be restored")]
+fn a_copier_without_the_lock_gets_every_point_that_a_prune_by_hand_has_not_given_up() {
+    let vault = Vault::start(&[]);
+    let (times, listed) = ([(); 3].map(|()| vault.back_up()), vault.files());
+    succeeds(&mut ppool(&["prune", &vault.directory, "--before", &times[1]]));
+    let imported = finish(&mut vault.spare.command(&["import", &copy_what_is_left(&vault, &listed)]));
+    assert!(imported.status.success(), "the copy cannot be restored");
+}
+
+/// Returns a new directory with those of the `listed` files that still exist.
+fn copy_what_is_left(vault: &Vault, listed: &[String]) -> String {
+    let copy = vault.pool.path("copy");
+    _ = fs::remove_dir_all(&copy);
+    fs::create_dir(&copy).unwrap();
+    for file in listed.iter().filter(|file| fs::exists(file).unwrap()) {
+        fs::copy(file, file.replace(&vault.directory, &copy)).unwrap();
+    }
+    copy
 }
 
 /// Holds the pool's cut until a backup has met it, which must then wait. `begin` is called once it is held.
