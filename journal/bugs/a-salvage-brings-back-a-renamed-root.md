@@ -12,7 +12,6 @@ They tie all tethers first, or they could not tell. A rescue no longer frees the
 
 **What it costs.** The commands read the pool's roots twice. After an accepted loss the pruner frees nothing until the mender has been able to read every bucket, and that now includes the nodes of a rescued collection.
 
-**What is left.** Until the command has built the old name anew, both still share their nodes. To delete or write the old name in that time, as after an interrupted command, can still cost the new one its elements.
-No call could tell without reading the tether.
+**What was left.** Until the command has built the old name anew, both still share their nodes. To delete or write the old name in that time could still cost the new one its elements. That is [fixed too](an-old-name-frees-the-nodes-of-the-new-one.md).
 
 **Test.** `a_salvage_that_brings_back_the_old_name_of_a_collection_costs_the_new_one_nothing`.

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tree::{Job, NodeId, Outcome, Source};
 
 use super::hidden::{GONE, Hidden, NODES_AT_ONCE, Part, Shelf};
+use super::tether;
 use crate::error::Error;
 use crate::update::collection::{Collection, Site, Sites};
 use crate::update::desk::from_tree;
@@ -27,14 +28,36 @@ pub struct Stored {
 
 /// Deletes dead nodes soon. What fails is left to the pruner.
 pub fn free(hidden: &Hidden, sites: &Sites, ids: Vec<NodeId>) {
+    free_unless_shared(hidden, sites, ids, None);
+}
+
+/// The same for the nodes that a job has replaced in the root at `key`, which had this number of `moves`.
+pub fn free_replaced(hidden: &Hidden, sites: &Sites, ids: Vec<NodeId>, key: &Bytes, moves: u64) {
+    free_unless_shared(hidden, sites, ids, Some((key.clone(), moves)));
+}
+
+fn free_unless_shared(hidden: &Hidden, sites: &Sites, ids: Vec<NodeId>, root: Option<(Bytes, u64)>) {
     if !ids.is_empty() {
         let (hidden, sites) = (Hidden { deadline: None, ..hidden.clone() }, sites.clone());
         hidden.shared.clone().spawn_awaited(async move {
             hidden.shared.host().sleep(LINGER).await;
             ids.iter().for_each(|&id| hidden.shared.nodes.remove(id));
+            let sites = match &root {
+                Some((key, moves)) => unshared(&hidden, &sites, Some((key, *moves))).await,
+                None => sites,
+            };
             _ = delete(&hidden, &sites, &ids).await;
         });
     }
+}
+
+/// The sites that [no other root lists](tether::has_no_other_root). The rest are left to the pruner.
+async fn unshared(hidden: &Hidden, sites: &[Site], own: Option<(&Bytes, u64)>) -> Sites {
+    let mut unshared = Sites::new();
+    for &site in sites {
+        unshared.extend((tether::has_no_other_root(hidden, site, own).await == Ok(true)).then_some(site));
+    }
+    unshared
 }
 
 /// Plans a job that a committed root lists, and makes its nodes durable at the last of `sites`.
@@ -62,10 +85,11 @@ async fn delete(hidden: &Hidden, sites: &[Site], ids: &[NodeId]) -> Result<(), E
     stream::iter(all).buffer_unordered(NODES_AT_ONCE).map_ok(drop).try_collect().await
 }
 
-/// Deletes these nodes at sites that no root lists any more, and then the tethers.
+/// Deletes these nodes at sites that their root no longer lists, and then the tethers.
 async fn clear(hidden: &Hidden, sites: &[Site], ids: &[NodeId]) -> Result<(), Error> {
-    delete(hidden, sites, ids).await?;
-    for &site in sites {
+    let sites = unshared(hidden, sites, None).await;
+    delete(hidden, &sites, ids).await?;
+    for site in sites {
         hidden.delete(site, Part::Tether).await?;
     }
     Ok(())

@@ -13,15 +13,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{Bucket, Entry, PartitionId};
 use replica::register::Asker;
-use tree::{Node, NodeId};
+use tree::{Fate, Node, NodeId};
 
 use super::build::Build;
+use super::check;
 use super::hidden::{GONE, Hidden, NODES_AT_ONCE, Part, Shelf};
-use super::{check, tether};
+use super::tether::{self, Owner};
 use crate::error::Error;
 use crate::intents::meet::Janitor;
 use crate::scan;
-use crate::update::collection::Collection;
+use crate::update::collection::{Collection, Site};
 
 const BUCKETS_A_PAGE: usize = 128;
 /// A collection that is written meanwhile is read again, so many times.
@@ -52,14 +53,19 @@ async fn next_page<T>(
 }
 
 /// Gives each site that a root in the bucket lists a lead to that root. A root that moves meanwhile gets its lead from the rename.
+/// If a tether is lost, it fails only when it has tied the others.
 async fn tie_roots(hidden: &Hidden, bucket: Bucket) -> Result<(), Error> {
+    let mut outcome = Ok(());
     for (key, value) in check::roots(hidden, bucket).await? {
         let Ok(Collection { sites, moves, .. }) = Collection::decode(&value) else { continue };
         for site in sites {
-            tether::tie(hidden, site, moves, &key, None).await?;
+            match tether::tie(hidden, site, moves, &key, None).await {
+                Err(Error::Corrupt) => outcome = Err(Error::Corrupt),
+                tied => tied?,
+            }
         }
     }
-    Ok(())
+    outcome
 }
 
 /// [Ties](tie_roots) all roots from `cursor` to the end of the pool.
@@ -162,11 +168,36 @@ impl Janitor {
             if let Some(latest) = latest.filter(has_same_nodes)
                 && let Some(rescued) = rebuild(&hidden, key, &latest.root, &nodes).await?
             {
+                _ = free_unused(&hidden, &collection.sites, &nodes).await;
                 return Ok(Some(rescued));
             }
         }
         Err(Error::Busy)
     }
+}
+
+/// Frees those of the `nodes` that no root has. Nobody else has while two shared these `sites`. What fails here is left to the pruner's next pass.
+async fn free_unused(hidden: &Hidden, sites: &[Site], nodes: &Nodes) -> Result<(), Error> {
+    for &site in sites {
+        let owner = match tether::follow(hidden, site).await? {
+            Owner::Key(_, owner) => Some(owner),
+            Owner::Nobody => None,
+            Owner::Unsettled => continue,
+        };
+        let free = async |(&id, node): (&NodeId, &Arc<Node>)| {
+            let pins = hidden.pins();
+            let fate = match &owner {
+                Some(owner) => hidden.supply(owner, &pins, || owner.root.fate(&pins, id, node)).await?,
+                None => Fate::Dead,
+            };
+            match fate {
+                Fate::Dead => hidden.delete(site, Part::Node(id)).await.map(drop),
+                Fate::Live | Fate::Pending => Ok(()),
+            }
+        };
+        stream::iter(nodes).map(free).buffer_unordered(NODES_AT_ONCE).try_collect::<()>().await?;
+    }
+    Ok(())
 }
 
 /// `None` if the collection has been written meanwhile.

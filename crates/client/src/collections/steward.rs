@@ -107,6 +107,7 @@ impl Turn {
 struct Done {
     stored: Stored,
     sites: Sites,
+    moves: u64,
     /// An install has been sent whose outcome is unknown.
     is_in_doubt: bool,
 }
@@ -192,9 +193,9 @@ impl Steward {
 
     /// Frees what a turn has made dead.
     fn settle(&mut self, has_installed: bool) {
-        let Some(Done { stored, sites, is_in_doubt }) = self.done.take() else { return };
+        let Some(Done { stored, sites, moves, is_in_doubt }) = self.done.take() else { return };
         if has_installed {
-            chores::free(&self.hidden, &sites, stored.replaced);
+            chores::free_replaced(&self.hidden, &sites, stored.replaced, &self.key, moves);
         } else if !is_in_doubt {
             chores::free(&self.hidden, &sites[sites.len() - 1..].into(), stored.made);
         }
@@ -227,7 +228,7 @@ impl Steward {
                 }
                 self.office.is_wanted.set(true);
             }
-            stored => self.done = Some(Done { stored: stored?, sites, is_in_doubt: false }),
+            stored => self.done = Some(Done { stored: stored?, sites, moves, is_in_doubt: false }),
         }
         Ok(())
     }

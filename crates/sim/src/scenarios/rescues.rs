@@ -120,7 +120,11 @@ fn a_salvage_that_drops_a_node_gives_errors_and_then_costs_only_what_that_node_h
 /// Renames a collection, and has a salvage undo that in the bucket of its old name. Returns the new one.
 ///
 /// If the pool is `left_in_doubt`, the tether lacks the new name too, and no mender runs to tie it again.
-async fn bring_back_old_name(pool: &Rc<Pool>, server: &Server, left_in_doubt: bool) -> Result<&'static str, String> {
+async fn bring_back_old_name(
+    pool: &Rc<Pool>,
+    server: &Server,
+    left_in_doubt: bool,
+) -> Result<&'static str, String> {
     let (renamed, bucket) = (neighbour(pool), pool.plan.geometry.locate(KEY.as_bytes()).0);
     fill(server, KEY).await?;
     has_only_live_nodes(pool).await?;
@@ -130,23 +134,33 @@ async fn bring_back_old_name(pool: &Rc<Pool>, server: &Server, left_in_doubt: bo
     let (_, mover) = another_server(pool).await?;
     let [holders @ .., lagging] = boxes_of(pool, &mover, bucket).await;
     without(pool, &mover, &lagging, rename(&mover.server, KEY, renamed)).await?;
-    for model in holders {
+    for model in &holders {
         pool.auditor.damaged.borrow_mut().push(model.address.clone());
-        model.overwrite(slot_on(pool, &model, bucket), &[0xa5; layout::SLOT_BYTES]);
+        model.overwrite(slot_on(pool, model, bucket), &[0xa5; layout::SLOT_BYTES]);
     }
     mend_what_can_be(pool).await?;
-    let is_in_doubt = || server.node().map().partitions.iter().any(|it| it.membership.may_have_lost_tethers());
+    let has_doubt = |map: Map| map.partitions.iter().any(|it| it.membership.may_have_lost_tethers());
+    let is_in_doubt = || {
+        holders
+            .iter()
+            .chain([&lagging])
+            .all(|it| pool.anatomy(it).label().is_some_and(|it| has_doubt(it.map)))
+    };
     let last_mender = async {
-        while left_in_doubt && !is_in_doubt() {
+        while left_in_doubt
+            && !(is_in_doubt() && holders.iter().all(|it| header_on(pool, it, bucket).is_some()))
+        {
             pool.world.sleep(ms(1)).await;
         }
+        pool.world.sleep(ms(5)).await;
         left_in_doubt.then(|| kill_all(pool, Role::Mender));
     };
     futures::join!(salvage(pool, bucket), last_mender).0?;
     scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
     if left_in_doubt {
         scene(is_in_doubt(), "the tethers have been tied")?;
-        let set_back = move |it: &mut Update, key: &Bytes| it.put_kind(key, old_leads.clone(), ValueKind::HIDDEN, None);
+        let set_back =
+            move |it: &mut Update, key: &Bytes| it.put_kind(key, old_leads.clone(), ValueKind::HIDDEN, None);
         said(server.update([tether.clone()], move |it| set_back(it, &tether)).await)?;
     }
     Ok(renamed)
@@ -194,7 +208,9 @@ fn the_expiry_of_an_old_name_that_is_back_costs_the_new_one_nothing() {
 #[test]
 fn to_rename_an_old_name_that_is_back_costs_the_new_one_nothing() {
     after_harm_to_the_old_name(async |server| {
-        for [from, to] in [[KEY, "{room}1"], ["{room}1", "{room}2"], ["{room}2", "{room}3"], ["{room}3", "lobby"]] {
+        for [from, to] in
+            [[KEY, "{room}1"], ["{room}1", "{room}2"], ["{room}2", "{room}3"], ["{room}3", "lobby"]]
+        {
             rename(server, from, to).await?;
         }
         Ok(())
