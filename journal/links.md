@@ -44,7 +44,7 @@ Three holes were found by reading: a source that cannot be dialled published bef
 |---|---|---|
 | The source strikes a follower out on the boxes, and the follower reads its mark before each batch. | A round trip for each batch, and swaps on a majority in the roster. It needs no clock. | not built |
 | Every gap in a follower's beats closes its subscribers. | Each stall of 0.6 s closes all. It does not cover a source that cannot be dialled. | not built |
-| A follower hands messages out only while its last beat is recent and no source may owe it any. Sources wait twice as long as that takes to show. | Nothing in calm. It counts on monotonic clocks that run. | chosen |
+| A follower hands messages out only while its last beat is recent and no source may owe it any. Sources wait twice as long as that takes to show. | Nothing in calm. It counts on monotonic clocks that run. | chosen, and [since then](bugs/a-paused-machine-stays-sure.md) with a round trip for each batch |
 
 A gateway that has come and gone leaves a pulse on the boxes that never beats, so the roster can tell. And a write with messages is now refused before its commit if they could not be sent.
 So with events on, a gateway that reaches under half of the panel refuses writes to keys that it could reach. That reverses the choice above, for a right answer beats an answer.

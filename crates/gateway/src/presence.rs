@@ -2,7 +2,7 @@
 
 use client::Server;
 use client::internal::Roster;
-use fabric::Host;
+use fabric::{Host, Time};
 
 use crate::cluster::{self, Member};
 use crate::pubsub::mesh::{Contact, Peer};
@@ -24,9 +24,11 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
         let serves_some = partitions_out < server.node().geometry.partitions;
         shared.meters.ready.set((serves_some && !shared.is_stopping()).into());
         let in_cluster = member.as_mut().map(|member| member.next_card(partitions_out));
+        shared.mesh.begin_glance();
         let cards = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
         let others = cards.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect());
         let peers = cards.into_iter().flatten().map(peer).collect();
+        end_glance(shared, host.now(), &roster);
         if let Some(member) = &mut member {
             member.follow(others, roster.meets_all(), serves_some);
         }
@@ -39,8 +41,24 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
                 "the pool has as many gateways as it can, so no other sends clients or messages to this one; stop one of them"
             );
         }
-        host.sleep(Roster::<Card>::BEAT).await;
+        let next_beat_at = host.now() + Roster::<Card>::BEAT;
+        while let Some(rest) = next_beat_at.checked_sub(host.now())
+            && host.timeout(rest, shared.mesh.until_glance_is_wanted()).await.is_some()
+        {
+            shared.mesh.begin_glance();
+            if host.timeout(next_beat_at.saturating_sub(host.now()), roster.glance()).await.is_none()
+                || !end_glance(shared, host.now(), &roster)
+            {
+                host.sleep(next_beat_at.saturating_sub(host.now())).await;
+                break;
+            }
+        }
     }
+}
+
+/// Returns whether the roster's last reading has shown enough for that.
+fn end_glance(shared: &Shared, now: Time, roster: &Roster<Card>) -> bool {
+    roster.has_stood_still().map(|has_stood_still| shared.mesh.end_glance(now, has_stood_still)).is_some()
 }
 
 fn peer((contact, in_cluster): &Card) -> Peer {

@@ -25,7 +25,7 @@ use crate::reach::{BEAT, is_in_reach, is_out_of_reach};
 
 /// How many boxes carry the cards, and the size of the panel.
 const BOARDS: usize = 7;
-/// A gateway counts as dead once its pulse has been the same for this many beats.
+/// A gateway counts as dead once its pulse has been the same for this many beats, by their count and by the clock.
 const BEATS_UNTIL_DEAD: u32 = 5;
 /// Where no place is empty, a newcomer takes one whose pulse has stood still for this many beats.
 const BEATS_UNTIL_VACANT: u32 = 3;
@@ -37,6 +37,7 @@ struct Pulse {
     id: u64,
     /// It changes with the card.
     edition: u8,
+    /// It starts at 0, so it tells a newcomer's age.
     beat: u16,
 }
 
@@ -57,12 +58,23 @@ struct Peer<C> {
     met_at: Time,
     /// `None` until the pulse has been seen to change.
     changed_at: Option<Time>,
+    /// This gateway's own beats since then.
+    beats_unchanged: u32,
+    /// The count that its pulse has last changed to.
+    beat: u16,
     listed_at: Time,
     /// The last that has been read, with its edition.
     card: Option<(u8, C)>,
     /// The edition that its pulse has shown since, until a card has been read.
     unread: Option<u8>,
     asked_at: Option<Time>,
+}
+
+impl<C> Peer<C> {
+    fn is_alive(&self, now: Time) -> bool {
+        self.changed_at
+            .is_some_and(|at| now - at < BEAT * BEATS_UNTIL_DEAD || self.beats_unchanged < BEATS_UNTIL_DEAD)
+    }
 }
 
 /// All boxes, in the order in which gateways use them.
@@ -100,6 +112,7 @@ pub struct Roster<C> {
     places: BTreeMap<BoxId, usize>,
     beats_without_place: u32,
     has_read_most: bool,
+    has_stood_still: Option<bool>,
     /// When it last found its own pulse gone from a box.
     displaced_at: Time,
     /// As each box has last shown them, and when.
@@ -113,7 +126,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
 
     /// A roster that knows of nobody yet.
     pub fn new(server: Server) -> Roster<C> {
-        let own = Pulse::from_word(server.node().context.host.random() | 1 << 63);
+        let own = Pulse { beat: 0, ..Pulse::from_word(server.node().context.host.random() | 1 << 63) };
         let (places, pulses, peers) = Default::default();
         Roster {
             server,
@@ -123,6 +136,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
             places,
             beats_without_place: 0,
             has_read_most: false,
+            has_stood_still: None,
             displaced_at: Time::ZERO,
             pulses,
             peers,
@@ -139,6 +153,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         let boards = Boards::of(&self.server.node().era().map);
         let mut tables = self.read_pulses(&boards).await;
         self.has_read_most = boards.is_most_of_panel(tables.iter().map(|(lease, _)| lease));
+        self.has_stood_still = self.judge_pace(&boards, &tables);
         let now = self.server.node().context.host.now();
         if tables.is_empty() {
             return None;
@@ -152,6 +167,9 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         self.pulses
             .retain(|_, (read_at, _)| Self::is_recent(Some(*read_at), now) || *read_at == self.beaten_at);
         self.beaten_at = now;
+        self.peers
+            .values_mut()
+            .for_each(|peer| peer.beats_unchanged = peer.beats_unchanged.saturating_add(1));
         let mut asked = Vec::new();
         for (lease, pulses) in &tables {
             let scratch = Scratch::of(lease.link.greeting());
@@ -183,8 +201,37 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
             self.peers.entry(id).and_modify(|peer| (peer.card, peer.unread) = (Some((edition, card)), None));
         }
         self.peers.retain(|_, peer| Self::is_recent(Some(peer.listed_at), now));
-        let living = self.peers.values().filter(|peer| Self::is_recent(peer.changed_at, now));
+        let living = self.peers.values().filter(|peer| peer.is_alive(now));
         Some(living.filter_map(|peer| Some(&peer.card.as_ref()?.1)).collect())
+    }
+
+    /// Reads the pulses between two beats, only to find out whether this gateway [has stood still](Roster::has_stood_still).
+    pub async fn glance(&mut self) {
+        let boards = Boards::of(&self.server.node().era().map);
+        let tables = self.read_pulses(&boards).await;
+        self.has_stood_still = self.judge_pace(&boards, &tables);
+    }
+
+    /// Whether its last beat or glance has found that another gateway may have taken this one for dead since the beat before.
+    /// That goes by no clock. `None` if too few boxes have answered.
+    pub fn has_stood_still(&self) -> Option<bool> {
+        self.has_stood_still
+    }
+
+    fn judge_pace(&self, boards: &Boards, tables: &[(Rc<Lease>, Vec<Pulse>)]) -> Option<bool> {
+        let has_leapt = |(before, pulse): (&Pulse, &Pulse)| {
+            let known = self.peers.get(&pulse.id).map_or(0, |peer| peer.beat);
+            // One box may be a few beats behind another.
+            let leaps = BEATS_UNTIL_DEAD..=u32::from(u16::MAX) - BEATS_UNTIL_DEAD;
+            ![0, self.own.id].contains(&pulse.id)
+                && before.to_word() != pulse.to_word()
+                && leaps.contains(&pulse.beat.wrapping_sub(known).into())
+        };
+        let has_stood_still = tables.iter().any(|(lease, pulses)| {
+            self.pulses.get(&lease.box_id).is_some_and(|(_, before)| before.iter().zip(pulses).any(has_leapt))
+        });
+        (has_stood_still || boards.is_most_of_panel(tables.iter().map(|(lease, _)| lease)))
+            .then_some(has_stood_still)
     }
 
     /// Writes the card in its `chosen` places, and unasked on the other boxes. A gateway that is cut off from the panel
@@ -222,8 +269,7 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
     /// Whether its last beat has shared a box with those of all other gateways for which this holds, and has given their
     /// cards as they are now.
     pub fn meets_all(&self) -> bool {
-        let is_outdated =
-            |peer: &Peer<C>| peer.unread.is_some() && Self::is_recent(peer.changed_at, self.beaten_at);
+        let is_outdated = |peer: &Peer<C>| peer.unread.is_some() && peer.is_alive(self.beaten_at);
         self.has_read_most && !self.is_shut_out() && !self.peers.values().any(is_outdated)
     }
 
@@ -259,19 +305,29 @@ impl<C: Clone + PartialEq + Serialize + DeserializeOwned> Roster<C> {
         if pulse.id == 0 || pulse.id == self.own.id {
             return false;
         }
-        let new =
-            Peer { met_at: now, changed_at: None, listed_at: now, card: None, unread: None, asked_at: None };
+        let new = Peer {
+            met_at: now,
+            changed_at: None,
+            beats_unchanged: 0,
+            beat: pulse.beat,
+            listed_at: now,
+            card: None,
+            unread: None,
+            asked_at: None,
+        };
         let peer = self.peers.entry(pulse.id).or_insert(new);
         peer.listed_at = now;
         let has_beaten = before.is_some_and(|before| before.id == pulse.id && before.beat != pulse.beat);
+        if before.is_some_and(|before| before.to_word() != pulse.to_word()) {
+            peer.beat = pulse.beat;
+        }
         if has_beaten && peer.changed_at.replace(now) != Some(now) {
+            peer.beats_unchanged = 0;
             let is_known = peer.card.as_ref().is_some_and(|&(edition, _)| edition == pulse.edition);
             peer.unread = (!is_known).then_some(pulse.edition);
         }
         // Of the boxes that show it, only the quickest is asked. The pulse may never beat again.
-        peer.unread == Some(pulse.edition)
-            && Self::is_recent(peer.changed_at, now)
-            && peer.asked_at.replace(now) != Some(now)
+        peer.unread == Some(pulse.edition) && peer.is_alive(now) && peer.asked_at.replace(now) != Some(now)
     }
 
     /// Keeps its place unless somebody has written there. Of two that take one place, one notices and draws again.

@@ -20,7 +20,7 @@ struct Machine {
     process: Rc<Process>,
     host: Rc<dyn Host>,
     /// For so long its clocks have stood still.
-    stood: Cell<Duration>,
+    stood: Rc<Cell<Duration>>,
 }
 
 impl Host for Machine {
@@ -29,7 +29,16 @@ impl Host for Machine {
     }
 
     fn wake_at(&self, time: Time, waker: Waker) {
-        self.host.wake_at(time.saturating_add(self.stood.get()), waker);
+        // A pause puts off the timers that have been set before it, too.
+        let (host, stood) = (self.host.clone(), self.stood.clone());
+        self.spawn(Box::pin(async move {
+            while let Some(rest) =
+                time.saturating_add(stood.get()).checked_sub(host.now()).filter(|it| !it.is_zero())
+            {
+                host.sleep(rest).await;
+            }
+            waker.wake();
+        }));
     }
 
     fn random(&self) -> u64 {
@@ -59,10 +68,11 @@ struct Gateway {
 impl Gateway {
     async fn start(pool: &Rc<Pool>, index: u16) -> Gateway {
         let process = Process::new(format!("gateway{index}"), Clock::TRUE);
-        let machine = Rc::new(Machine { host: pool.network.host(&process), process, stood: Cell::default() });
+        let machine = Rc::new(Machine { host: pool.network.host(&process), process, stood: Rc::default() });
         let Recipe { client, gateway_memory_bytes, .. } = &pool.recipe;
         let hosts = [machine.clone() as Rc<dyn Host>];
-        let mut threads = Service::standalone(&hosts, client, Order::Strict, *gateway_memory_bytes, Some(index));
+        let mut threads =
+            Service::standalone(&hosts, client, Order::Strict, *gateway_memory_bytes, Some(index));
         let (service, addresses) = (Rc::new(threads.remove(0)), pool.addresses());
         let running = service.clone();
         machine.spawn(Box::pin(async move { panic!("{}", running.run(&addresses).await) }));
@@ -72,7 +82,8 @@ impl Gateway {
 
     /// The client has been served once, so its next command is the first thing that the gateway finds.
     async fn connect(&self, first: &str) -> Result<Client, String> {
-        let mut client = Client::connect(&self.pool.world, &self.service, self.pool.operator().random(), 1000);
+        let mut client =
+            Client::connect(&self.pool.world, &self.service, self.pool.operator().random(), 1000);
         client.expect(first).await.map(|()| client)
     }
 
@@ -143,7 +154,8 @@ fn a_paused_gateway_does_not_publish_past_a_subscriber_that_has_come_meanwhile()
         let mut publisher = sleeper.connect("PUBLISH other x => :0").await?;
         sleeper.pause();
         let other = Gateway::start(&pool, 1).await;
-        let (subscriber, mut next) = (other.subscribe().await?, other.connect("PUBLISH other x => :0").await?);
+        let (subscriber, mut next) =
+            (other.subscribe().await?, other.connect("PUBLISH other x => :0").await?);
         publisher.expect(&format!("{FIRST} => :0")).await?;
         next.call(SECOND).await?;
         is_closed_with_no_message(&pool, subscriber).await

@@ -24,6 +24,7 @@ use super::{BEAT, Mesh};
 const STRANGERS: StrangerBudget = StrangerBudget { connections: 256, time: Duration::from_secs(10) };
 /// A link may be silent for this long. Its pulses keep a follower sure, so they follow no gateway's own timeout.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+const UNREAD_FRAMES_MAX: usize = 256;
 const WARNING_PAUSE: Duration = Duration::from_secs(30);
 
 /// Where a connection that claims to be another gateway's comes in, on any thread.
@@ -154,9 +155,27 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
             }
         }
     };
+    // The frames that come during one glance share the next.
+    let (heard, mut unread) = mpsc::channel(UNREAD_FRAMES_MAX);
     let hear = async {
         loop {
-            receive(mesh, end, hearer.receive().await?);
+            let frame: io::Result<Frame> = hearer.receive().await;
+            let has_ended = frame.is_err();
+            if heard.send(frame).await.is_err() || has_ended {
+                return std::future::pending().await;
+            }
+        }
+    };
+    let read = async {
+        let mut frames = Vec::new();
+        loop {
+            unread.recv_many(&mut frames, UNREAD_FRAMES_MAX).await;
+            if frames.iter().flatten().flat_map(|it| &it.notes).any(|note| matches!(note, Note::Message(_))) {
+                mesh.await_glance(sleep(BEAT)).await;
+            }
+            for frame in frames.drain(..) {
+                receive(mesh, end, frame?);
+            }
         }
     };
     let watch = async {
@@ -165,8 +184,12 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
         }
         Err(io::ErrorKind::TimedOut.into())
     };
-    let Err(error): io::Result<Infallible> =
-        tokio::select! { ended = speak => ended, ended = hear => ended, ended = watch => ended };
+    let Err(error): io::Result<Infallible> = tokio::select! {
+        ended = speak => ended,
+        ended = hear => ended,
+        ended = read => ended,
+        ended = watch => ended,
+    };
     tracing::debug!(%error, "a link to a gateway ended");
 }
 

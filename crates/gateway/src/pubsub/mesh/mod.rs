@@ -12,7 +12,7 @@
 //!   **patience**, while the source's own card has said that it publishes. One that cannot show its card is taken for dead.
 //!   So it refuses PUBLISH, and every write that has messages.
 //! - A follower hands messages out only while it is **sure** that no source has done so. It is not once its last beat
-//!   is old, or a source has been unheard for long. Messages then wait in their mailboxes.
+//!   is old, also by the [others' pulses](glances), or a source has been unheard for long. Messages then wait in their mailboxes.
 //! - It is sure again when each source has answered on their link. A source counts its messages, and begins each link with
 //!   the count. If that is more than the follower can account for, it closes its subscribers. It also does if a source
 //!   that may owe it messages stays unheard or is gone, or if one has come and gone during a gap in its own beats.
@@ -23,6 +23,7 @@
 mod event_setting;
 #[cfg(fuzzing)]
 pub mod garbage;
+mod glances;
 mod lapses;
 pub mod links;
 mod mailbox;
@@ -95,6 +96,8 @@ pub struct Mesh {
     /// At each beat, and when a link has come or gone.
     changed: Notify,
     dial_now: Notify,
+    glance_wanted: Notify,
+    glanced: Notify,
 }
 
 impl Mesh {
@@ -114,6 +117,8 @@ impl Mesh {
             events_trusted_until_us: 0.into(),
             changed: Notify::new(),
             dial_now: Notify::new(),
+            glance_wanted: Notify::new(),
+            glanced: Notify::new(),
         })
     }
 
@@ -222,7 +227,10 @@ impl Mesh {
         messages: &[Message],
     ) -> Result<Vec<u64>, Reply> {
         let deadline = host.now() + self.timeout;
-        let send = self.once_shown(host, |state| state.may_publish().then(|| state.publish(messages)));
+        let send = async {
+            self.await_glance(std::future::pending()).await;
+            self.once_shown(host, |state| state.may_publish().then(|| state.publish(messages))).await
+        };
         let (counts, receipts) = host.timeout(self.timeout, send).await.ok_or(NOT_JOINED)?;
         let confirmed = async {
             if !are_acknowledged(receipts).await {
@@ -261,7 +269,12 @@ impl Mesh {
         host: &(dyn Host + 'static),
         messages: &[Message],
     ) -> Result<(), Reply> {
-        let has_joined = host.timeout(self.timeout, self.until_it_may_publish(host)).await.is_some();
+        let deadline = host.now() + self.timeout;
+        self.await_glance(host.sleep(self.timeout)).await;
+        let has_joined = host
+            .timeout(deadline.saturating_sub(host.now()), self.until_it_may_publish(host))
+            .await
+            .is_some();
         let (_, receipts) = self.state().publish(messages);
         // By then a follower that does not hear this gateway is no longer sure.
         let wait_max = self.timeout.max(PATIENCE * 3 / 2 + BEAT_GAP_MAX);

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::losses::Blanket;
 pub use self::losses::Warnings;
 use self::trust::{Edition, Trust};
+use super::glances::Glances;
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
@@ -122,6 +123,7 @@ impl Follower {
 pub struct State {
     pub own: Contact,
     pub subscribers: Subscribers,
+    pub glances: Glances,
     trust: Trust,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
@@ -177,6 +179,7 @@ impl State {
     /// Whether, as of the last beat, no source can have answered for a message that the open subscribers lack.
     pub fn is_sure(&self) -> bool {
         self.has_seen_all()
+            && !self.glances.is_one_owed()
             && !self.lacks_a_writer()
             && !self.sources.values().any(|source| source.has_published && source.may_owe)
     }
