@@ -24,9 +24,11 @@ A second reader agreed by the arithmetic, if the menders' leases are counted. Wh
 
 ## What a reading of the latest fixes suspects
 
-None of these has been run.
+Each has since been run in the simulator.
 
-- A salvage stops tying a bucket's roots at the first damaged tether, so it may miss an outdated root behind that, and end well.
-- The expiry of a renamed collection's old name, brought back by a salvage, may free the nodes of the new one.
-- After a refused `SELECT 1`, an `EXEC` with `SELECT 0` that answers nil lifts the hold on later commands.
-- A sent write is followed up for 0.25 s, which leaves Ruby's clients 150 ms before they send a pipeline again.
+| suspicion | outcome |
+|---|---|
+| A salvage stops tying a bucket's roots at the first damaged tether, so it may miss an outdated root behind that, and end well. | It did stop, which is [fixed](bugs/an-old-name-frees-the-nodes-of-the-new-one.md). It did not end well, for it names the root whose tether is damaged. |
+| The expiry of a renamed collection's old name, brought back by a salvage, may free the nodes of the new one. | Not so: an expiry writes nothing, and the pruner went by the new name. A delete, a write or a rename of the old name did, which is fixed with the above. |
+| After a refused `SELECT 1`, an `EXEC` with `SELECT 0` that answers nil lifts the hold on later commands. | True if its `WATCH` had been refused, and [fixed](bugs/a-nil-exec-lifts-the-hold.md). |
+| A sent write is followed up for 0.25 s, which leaves Ruby's clients 150 ms before they send a pipeline again. | That is the margin, and [a chosen one](bugs/a-write-that-is-cut-short-ends-unknown.md). `a_write_that_is_followed_up_ends_before…` stalls all boxes at eight moments, and has each reply within 0.9 s. It was not timed on real processes. |

@@ -259,7 +259,9 @@ impl Transaction {
         let answer = run(session, queue, watches).await;
         let has_lost_race = !has_verdict && matches!(answer, Err(Reply::NilArray));
         if answer.is_err() && !fails_in_redis && !has_lost_race {
-            session.note_refused(switches);
+            // Redis might have answered nil too, and then its SELECT would have undone no other.
+            let is_nil = matches!(answer, Err(Reply::NilArray));
+            session.note_refused(if is_nil { session.refused_switches.or(switches) } else { switches });
         }
         answer
     }

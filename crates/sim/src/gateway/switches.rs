@@ -133,6 +133,18 @@ fn a_refused_select_in_a_transaction_undoes_an_earlier_one_only_if_an_exec_follo
     }
 }
 
+#[test]
+fn a_transaction_that_answers_nil_undoes_no_refused_select() {
+    for (refused, rest) in [("SELECT 1", "WATCH k, MULTI"), ("SELECT 1, WATCH k", "MULTI")] {
+        backlogs::play(async move |scene, _| {
+            let mut client = refuse_behind_slow_writes(&scene, refused).await?;
+            let words = client.first_words(&format!("{rest}, SELECT 0, EXEC, INCR n")).await;
+            assert!(words.ends_with("*-1 -UNAVAILABLE"), "behind {refused}: {words}");
+            Ok(())
+        });
+    }
+}
+
 /// Returns a new connection, on which some `commands` have been refused. They are separated by commas.
 async fn refuse_behind_slow_writes(scene: &Scene, commands: &str) -> Result<Client, String> {
     let mut client = dial_slow_gateway(scene, "PING").await;
