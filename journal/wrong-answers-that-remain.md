@@ -27,6 +27,37 @@ The window can be made smaller, at the price of refusing such scripts beside any
 
 **A pause of under 0.3 s that hides a client's wait.** The kernel can stamp each packet with its arrival (`SO_TIMESTAMPING`), but it keeps only the last stamp of segments that it has joined, which is the case in question.
 
+## A second look
+
+The list had grown to sixteen. Three causes were removed: [an old name that freed the new one's nodes](bugs/an-old-name-frees-the-nodes-of-the-new-one.md), [a gateway that was paused with all its clocks](bugs/a-paused-machine-stays-sure.md), and [the prunes of `--keep`](bugs/a-copy-beside-a-prune-is-broken.md).
+For those below a fix was designed from the code and then given up. **None was built,** so these are arguments and not results. Each now has a test that is expected to fail.
+
+**A copy beside `ppool prune`.** [No design covers it](tools-check-their-results.md#a-copier-without-the-lock) while files never change and a prune frees its room at once. Two that give up the former are there, with their costs.
+
+**`promote` and evicted keys.** A count of keys needs no counter that can be cleared: the keys that are missing since the last difference must be no more than those that have expired.
+But a restart forgets how many had expired, so every restarted target with holds would be refused, which is the usual state after a disaster. And the count can be stored only in a second transaction, so a mirror that dies between the two leaves the hole open.
+Only a list of every deadline, kept on the target, tells an expired key from an evicted one. That doubles what a mirror writes for holds.
+
+**Events that are turned on beside a gateway that cannot read the cards.** The others cannot tell it from one that died earlier and wrote nothing. So either it refuses writes whose own boxes are in reach, also in a pool that uses no events, or every gateway that has ever vanished closes all subscribers of events for good.
+**`expired`** comes from a read after the deadline, and a deleted key reads like an expired one. Only a tombstone would tell them apart, which is another format.
+
+**Holds that end early.** Both cases are a wrong clock that no other machine contradicts, which is a [limit](../docs/guarantees.md#clocks). They stay in the list because each [could be narrowed](checks-that-gave-way.md#what-no-clock-can-show).
+A probation after each reboot would refuse `TIME` and `TTL` for ten minutes, and save only the shorter holds. A deadline that says whether it was a time to live is another format.
+
+**A box that goes back together with its witness.** A write is answered once most witnesses have noted it. With one machine out and one restored, the third is all that is left, so it would have to note every write.
+Then one dead machine of three stops all writes, which the witness-only boxes are there to prevent. Witnesses are not asked about a machine that is out, so no choice of them helps.
+
+**A trusted disk from before a doubling, and the copy that a move has left.** In both, the last copy of some keys lies in an array that no map names, or names at another level. A salvage chooses among the states that a step can read, and a step reads only the map's replicas.
+A fix needs a second reader for such an array, and a way to put its keys into buckets that do not serve. `crates/former` reads a stopped region, and is the place to begin. We did not, for a mistake there [has erased keys before](bugs/two-trusted-disks-erase-keys.md).
+
+**Versions after a restore that undoes a salvage.** A salvage leaps by a quarter of the present floor, and the copy has no trace of it. A restore that always leapt as far would use up the 64 bits after some three dozen restores, and would still repeat itself from one copy.
+
+**Noise in an index.** A longer check is another format. To demand that a trace names an address within the box would cut the noise 4,000 times on a box of 1 GB, but only three times on one of 1.5 TB, and does nothing for commit notes.
+
+**A given-up write behind a flush** may not need a write of every bucket, as [was thought](superseding.md#what-is-left). A grace on each box before the walk would end or shut out every swap that has left. The walk must then hear all three replicas, to find a swap that only the primary has. That is worth building.
+
+The rows on `recover-map --lost` and on restores are [as above](#no-design-tells-these-apart). The two collisions of ids have no test, for neither can be provoked without changing the ids.
+
 ## The nine absent keys
 
 Without its cap on the pace, `a_last_replica_that_has_lagged…` lost nine keys once in 160 pools: seed 67, with two doublings. The trace shows no fault of the mender.

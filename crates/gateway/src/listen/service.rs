@@ -56,7 +56,7 @@ impl Service {
             functions: Default::default(),
             tracker: Default::default(),
             guesses: Guesses::new(Default::default()),
-            allow_flush: false,
+            allow_flush: true,
             is_patient: false,
             order,
             port: 0,

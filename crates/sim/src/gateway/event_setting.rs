@@ -93,6 +93,24 @@ fn a_write_that_has_gone_on_without_the_setting_closes_the_subscribers() {
     });
 }
 
+/// docs/known-issues.md. The same, but the subscriber is on the other gateway, and the writer's dies before its next beat.
+#[test]
+#[should_panic(expected = "the subscriber is open, and has missed the event")]
+fn a_write_that_has_gone_on_without_the_setting_closes_the_subscribers_though_its_gateway_dies() {
+    play(ms(12_000), async |mut pair| {
+        let Pool { world, network, .. } = &*pair.pool;
+        network.cut(Some(pair.other.process.clone()), None, world.now() + ms(4800));
+        pair.operator.expect(TURN_ON).await?;
+        pair.operator.expect("SUBSCRIBE __keyevent@0__:set => *3 ...").await?;
+        while connect(&pair.pool, &pair.other).expect(WRITE).await.is_err() {
+            world.sleep(ms(5)).await;
+        }
+        pair.other.process.pause_until(world.now() + ms(60_000));
+        let message = pair.pool.operator().timeout(ms(10_000), pair.operator.whole_reply()).await;
+        message.map(drop).ok_or("the subscriber is open, and has missed the event".into())
+    });
+}
+
 /// The replies of the boxes are lost, so it may stand.
 #[test]
 fn a_write_that_ends_unknown_closes_those_who_want_its_events() {

@@ -138,6 +138,16 @@ fn no_write_that_was_given_up_on_its_way_outlives_a_command_that_changes_nothing
     });
 }
 
+/// docs/known-issues.md.
+#[test]
+#[should_panic(expected = "has left :1")]
+fn no_write_that_was_given_up_on_its_way_outlives_a_flush() {
+    play_on_seeds(1, 1, async |scene: Scene| {
+        let case = Case { later: "FLUSHALL", ..DELETE };
+        scene.try_case(case, async |trial| drop(scene.say(1, case.later, trial).await)).await
+    });
+}
+
 #[test]
 fn no_write_that_was_given_up_on_its_way_outlives_a_call_of_the_library_that_changes_nothing() {
     let across_tags = Case { later: "DEL k# other#", ..DELETE };

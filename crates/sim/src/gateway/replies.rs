@@ -229,6 +229,20 @@ fn a_stop_refuses_the_rest_of_a_pipeline_that_is_still_being_sent() {
     });
 }
 
+/// docs/known-issues.md. Its client then sends all of it again.
+#[test]
+#[should_panic(expected = "a pipeline that has written is cut off")]
+fn a_stop_answers_a_pipeline_whose_second_packet_is_late() {
+    play(async |scene, mut client| {
+        client.send("INCR a\r\n").await?;
+        assert_eq!(scene.replies(&mut client, 1).await?, [":1"]);
+        scene.stop_gateway();
+        scene.pool.world.sleep(ms(1500)).await;
+        let rest = client.pipeline(&["INCR b".into()]).await;
+        require(!rest.is_empty(), "a pipeline that has written is cut off".to_string())
+    });
+}
+
 /// Its client then sends it to another gateway, and the program sees no error.
 #[test]
 fn a_stop_leaves_a_new_request_unanswered_and_unapplied() {

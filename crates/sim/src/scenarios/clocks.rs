@@ -481,6 +481,25 @@ fn a_lone_server_deletes_nothing_by_a_fast_clock_that_its_host_calls_synchronise
     lone_server_outlasts_its_clocks_lead(start);
 }
 
+/// docs/known-issues.md. A stored deadline does not say that it was a time to live.
+#[test]
+#[should_panic(expected = "a long hold has ended early")]
+fn a_long_hold_outlasts_a_step_of_all_clocks() {
+    let adjust = |recipe: &mut Recipe| {
+        on_one_machine(recipe);
+        recipe.meta.idle_sweep_every = ms(5000);
+        let clock = client::ClockConfig { beat: ms(30), tolerance: ms(2000) };
+        (recipe.client.timing.clock, recipe.mender.timing.clock, recipe.meta.clock) = (clock, clock, clock);
+    };
+    play_on_seeds(1, adjust, async |pool, caller| {
+        pool.world.sleep(ms(5000)).await;
+        assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(ms(1_200_000))).await, Ok(()));
+        set_clocks(&pool.nodes.borrow().clone(), HOUR_MS);
+        pool.world.sleep(ms(620_000)).await;
+        require(caller.server.get("hold").await != Ok(None), "a long hold has ended early")
+    });
+}
+
 fn lone_server_outlasts_its_clocks_lead(start: Start) {
     play_on_seeds(1, strict, async move |pool, caller| {
         assert_eq!(caller.server.put_expiring("hold", "x", Expiry::After(HOLD * 10)).await, Ok(()));

@@ -6,11 +6,33 @@ use super::*;
 /// the other box comes back on an old disk. The box that is leaving is sound throughout.
 #[test]
 fn the_end_of_a_move_frees_no_last_copy() {
+    harm_both_new_copies(|pool, access, incoming| {
+        let board = layout::WorkBoard::of(incoming.greeting(), &pool.plan.geometry);
+        let says_finished = matches!(access.verb, Verb::Cas { address, new, .. }
+            if address == board.row(layout::Array(0)) && new >> 61 == layout::TaskState::Finished as u64);
+        Rc::ptr_eq(access.target, incoming) && says_finished
+    });
+}
+
+/// docs/known-issues.md. The same, as the map that ends the move is written.
+#[test]
+#[should_panic(expected = "a call ended as NotDone(Corrupt)")]
+fn a_copy_that_a_move_has_just_left_serves_if_it_is_the_last() {
+    harm_both_new_copies(|_, access, incoming| {
+        let has_ended = |map: Map| {
+            let mut own = map.find(&incoming.address).into_iter().flat_map(|it| map.replicas_on(it));
+            own.any(|(_, replica, _)| replica != Replica::Incoming)
+        };
+        map_written(access).is_some_and(has_ended)
+    });
+}
+
+fn harm_both_new_copies(is_due: fn(&Pool, &Access, &Rc<ModelBox>) -> bool) {
     let adjust = |recipe: &mut Recipe| {
         one_partition(recipe);
         recipe.boxes = 4;
     };
-    play_on(adjust, async |pool, caller| {
+    play_on(adjust, async move |pool, caller| {
         let (world, (bucket, primary, [follower, third])) = (&pool.world, lone_key(pool, &caller).await);
         let [leaving, second, lagging] = [primary, follower, third].map(|it| box_of(pool, bucket, it));
         let incoming = pool.network.boxes[idle_box(&caller.server.node().map())?].clone();
@@ -31,10 +53,7 @@ fn the_end_of_a_move_frees_no_last_copy() {
         require(rank_on(pool, &lagging) < written, "one replica was to lag")?;
 
         let harmed = upon(pool, move |pool, access, _| {
-            let board = layout::WorkBoard::of(incoming.greeting(), &pool.plan.geometry);
-            let says_finished = matches!(access.verb, Verb::Cas { address, new, .. }
-                if address == board.row(layout::Array(0)) && new >> 61 == layout::TaskState::Finished as u64);
-            let strikes = Rc::ptr_eq(access.target, &incoming) && says_finished;
+            let strikes = is_due(pool, access, &incoming);
             if strikes {
                 assert_eq!(rank_on(pool, &incoming), written);
                 let state = header_on(pool, &incoming, bucket).expect("it has caught up").state;

@@ -67,6 +67,25 @@ fn versions_go_on_rising_when_one_copy_is_restored_again_and_again() {
     });
 }
 
+/// docs/known-issues.md. A salvage makes the versions leap by more than a new floor does.
+#[test]
+#[should_panic(expected = "are followed by")]
+fn versions_go_on_rising_when_a_restore_undoes_a_salvage() {
+    play_with_restores(1, async |pool, server| {
+        sell(&server).await?;
+        let (images, (bucket, _)) = (copy(pool), pool.plan.geometry.locate(b"seat"));
+        for model in &pool.network.boxes {
+            model.overwrite(slot_on(pool, model, bucket), &[0xa5; layout::SLOT_BYTES]);
+        }
+        super::salvage::salvage(pool, bucket).await?;
+        let lost = sell(&server).await?;
+        kill_all(pool, Role::Server);
+        restore_by(pool, &images, true).await?;
+        let again = sell(&another_server(pool).await?.1.server).await?;
+        require(again[0] > lost[3], &format!("the versions {lost:?} are followed by {again:?}"))
+    });
+}
+
 /// A limit: no box restarts, and all are as they were, so no floor rises.
 #[test]
 #[should_panic(expected = "are followed by")]

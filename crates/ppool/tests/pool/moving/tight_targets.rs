@@ -58,6 +58,22 @@ fn neither_a_restart_nor_a_reset_of_the_counters_hides_an_eviction() {
     }
 }
 
+/// docs/known-issues.md. It may evict only after the last difference, and comes back without a limit.
+#[test]
+#[should_panic(expected = "a target that lacks a key is promoted")]
+fn a_restart_hides_no_eviction_by_a_policy_that_no_mirror_has_seen() {
+    let mut pair =
+        any_pair().expect("no server is installed to show that a target that lacks a key is promoted");
+    tell(&pair.pool, each("SET seat sold,SET hold ann EX 9000"));
+    Mirror::start(&pair.pool, &pair.address, &[]).stop();
+    evict(&pair);
+    pair.tell("SAVE");
+    pair.pool.kill("peer");
+    pair.start_peer();
+    let is_promoted = finish(&mut ppool(&["promote", &pair.address])).status.success();
+    assert!(!is_promoted, "a target that lacks a key is promoted");
+}
+
 #[test]
 fn a_target_that_has_evicted_keys_and_is_still_full_is_refused_without_a_wait() {
     let Some(pair) = any_pair() else { return };

@@ -236,6 +236,13 @@ fn a_trusted_disk_from_before_a_doubling_serves_beside_a_replica_that_has_missed
     trust_beside_a_replica_that_has_missed(&[0, 1], &[]);
 }
 
+/// docs/known-issues.md. All keys are in reach, on one box or the other.
+#[test]
+#[should_panic(expected = "keys stay closed")]
+fn a_trusted_disk_from_before_a_doubling_serves_the_keys_that_the_other_replica_lacks() {
+    trust_beside_a_replica_that_has_missed(&[1], &[]);
+}
+
 fn trust_beside_a_replica_that_has_missed(buckets: &'static [u32], before_all_serve: &'static [Event]) {
     play_unaudited(4, five_with_room, async move |pool, caller| {
         let (server, story) = (caller.server.clone(), Story::new(pool, caller, Replica::POSITIONS));

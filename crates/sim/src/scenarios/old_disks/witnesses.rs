@@ -9,6 +9,11 @@ fn with_a_spare(recipe: &mut Recipe) {
 
 // The lagging box hears nothing of the write, so only the witness can expose the image.
 stories! {
+    /// docs/known-issues.md. They share a machine, and no tick comes between its image and its restore.
+    #[should_panic(expected = "which was answered with its help")]
+    a_box_that_goes_back_together_with_its_witness_costs_no_answer(three):
+        Put, Wait(500), Cut(LAGGING, 3000), Reset(LAGGING), Wait(2000), Shelve(OLD | WITNESS), Put, KillServers, Down(THIRD),
+        Swap(OLD | WITNESS), Judge;
     a_witness_that_has_gone_back_is_mended(three):
         Put, Cut(LAGGING, 9000), Wait(1000), Shelve(OLD | WITNESS), Put, KillServers, Swap(WITNESS), Wait(5000), Lags, GoBack,
         Wait(3000), Judge;
