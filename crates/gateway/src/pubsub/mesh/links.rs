@@ -13,7 +13,7 @@ use std::time::Duration;
 use fabric::PoolFile;
 use fabric::tcp::{Accepted, Connection, Conversation, Peering, StrangerBudget, accept_strangers};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +24,7 @@ use super::{BEAT, Mesh};
 const STRANGERS: StrangerBudget = StrangerBudget { connections: 256, time: Duration::from_secs(10) };
 /// A link may be silent for this long. Its pulses keep a follower sure, so they follow no gateway's own timeout.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
-const UNREAD_FRAMES_MAX: usize = 256;
+const UNREAD_BYTES_MAX: usize = 1 << 20;
 const WARNING_PAUSE: Duration = Duration::from_secs(30);
 
 /// Where a connection that claims to be another gateway's comes in, on any thread.
@@ -156,12 +156,14 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
         }
     };
     // The frames that come during one glance share the next.
-    let (heard, mut unread) = mpsc::channel(UNREAD_FRAMES_MAX);
+    let room = Semaphore::new(UNREAD_BYTES_MAX);
+    let (heard, mut unread) = mpsc::unbounded_channel::<(io::Result<Frame>, _)>();
     let hear = async {
         loop {
             let frame: io::Result<Frame> = hearer.receive().await;
-            let has_ended = frame.is_err();
-            if heard.send(frame).await.is_err() || has_ended {
+            let (has_ended, bytes) = (frame.is_err(), frame.as_ref().map_or(0, Frame::bytes));
+            let permit = room.acquire_many(bytes.min(UNREAD_BYTES_MAX) as u32).await;
+            if heard.send((frame, permit)).is_err() || has_ended {
                 return std::future::pending().await;
             }
         }
@@ -169,11 +171,12 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
     let read = async {
         let mut frames = Vec::new();
         loop {
-            unread.recv_many(&mut frames, UNREAD_FRAMES_MAX).await;
-            if frames.iter().flatten().flat_map(|it| &it.notes).any(|note| matches!(note, Note::Message(_))) {
+            unread.recv_many(&mut frames, usize::MAX).await;
+            let mut notes = frames.iter().flat_map(|(frame, _)| frame).flat_map(|it| &it.notes);
+            if notes.any(|note| matches!(note, Note::Message(_))) {
                 mesh.await_glance(sleep(BEAT)).await;
             }
-            for frame in frames.drain(..) {
+            for (frame, _permit) in frames.drain(..) {
                 receive(mesh, end, frame?);
             }
         }

@@ -64,6 +64,12 @@ pub struct Frame {
     pub notes: Vec<Note>,
 }
 
+impl Frame {
+    pub fn bytes(&self) -> usize {
+        size_of::<Frame>() + self.notes.iter().map(Note::bytes).sum::<usize>()
+    }
+}
+
 #[derive(Default)]
 pub struct Outbox {
     unsent: VecDeque<Note>,
