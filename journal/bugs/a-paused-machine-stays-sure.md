@@ -18,7 +18,16 @@ The next beat would come too late, for the commands that have waited in the sock
 | Sources tell a follower that it has been silent. | That costs nothing in calm. But the source may have been on the paused machine too, and the follower's own publishers pass no link. |
 | Each mailbox waits for a glance before it is emptied. | `PUBLISH` would be answered before its subscribers could take the message. |
 
-**What it costs.** COSTS
+**What it costs.** A `PUBLISH`, and a write that has messages or events, take one more round trip to the boxes, and two if a subscriber is on another gateway. While messages flow, each gateway that has some reads 1 KiB from up to seven boxes, again and again.
+These are thousands of `PUBLISH`es a second, from `redis-benchmark` on loopback, with three boxes and two gateways of two threads. Each build ran twice, in turn, on a machine that was busy with builds.
+
+| subscriber | one client, before | after | 50 clients, before | after | 8 pipelines of 32, before | after |
+|---|---|---|---|---|---|---|
+| none | 11, 12 | 1.2, 2.6 | 50, 50 | 28, 29 | 920, 877 | 266, 388 |
+| on the same gateway | 7.4, 21 | 2.2, 3.0 | 44, 45 | 26, 28 | 396, 615 | 201, 232 |
+| on the other | 3.1, 4.2 | 0.8, 1.1 | 32, 33 | 11, 17 | 289, 293 | 61, 105 |
+
+So publishing is 1.6 to 9 times slower. Calls without messages pay nothing. The two glances of a message could overlap, which is not built.
 
 **What is left.** By reading, and not seen: the count has 16 bits, so a pause within 0.75 s of a multiple of 2.7 hours may pass, if it does so for every other gateway. And a pause that begins between a beat's read and its write shows one or two beats too few. That matters only if it lasts under 1.1 s, and the link is reset as well.
 
