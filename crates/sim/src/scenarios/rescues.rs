@@ -1,7 +1,12 @@
 //! What a salvage costs a large collection: only the elements that are gone.
 
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use client::{Error, Expiry, HashSlot, Server, Update, ValueKind};
+use futures::future::select;
 use tree::Node;
 
 use super::answers::said;
@@ -146,16 +151,15 @@ async fn bring_back_old_name(
             .chain([&lagging])
             .all(|it| pool.anatomy(it).label().is_some_and(|it| has_doubt(it.map)))
     };
-    let last_mender = async {
-        while left_in_doubt
-            && !(is_in_doubt() && holders.iter().all(|it| header_on(pool, it, bucket).is_some()))
-        {
-            pool.world.sleep(ms(1)).await;
+    let kill_mender = async {
+        while !(is_in_doubt() && holders.iter().all(|it| header_on(pool, it, bucket).is_some())) {
+            pool.world.sleep(Duration::from_micros(200)).await;
         }
         pool.world.sleep(ms(5)).await;
         left_in_doubt.then(|| kill_all(pool, Role::Mender));
+        pending().await
     };
-    futures::join!(salvage(pool, bucket), last_mender).0?;
+    select(pin!(salvage(pool, bucket)), pin!(kill_mender)).await.factor_first().0?;
     scene(read_cold(pool, KEY).await? == 80, "the old name is not back")?;
     if left_in_doubt {
         scene(is_in_doubt(), "the tethers have been tied")?;
