@@ -2,11 +2,13 @@
 //! that secure what its steps have seen on a box.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::wire::SCRATCH;
-use fabric::{Broken, Flush, Link, Time};
+use fabric::{Broken, Flush, Link, Ticket, Time};
+use futures::future::{Either, select};
 use layout::BoxId;
 use protocol::{BoxSet, Verdict};
 
@@ -15,6 +17,9 @@ use crate::node::notch::{self, Failure, Passed, Patience, Witness};
 use crate::node::slowness::Delay;
 use crate::node::standing::{Round, Standing};
 use crate::node::{Era, Node};
+
+/// So many checks of one box begin in each round trip, if that is at least so many ticks.
+const CHECKS_IN_FLIGHT: u32 = 4;
 
 fn borrow(links: &[(BoxId, Rc<Link>)]) -> Vec<Witness<'_>> {
     links.iter().map(|(box_id, link)| (*box_id, &**link)).collect()
@@ -120,18 +125,38 @@ impl Node {
     }
 
     /// A round that shows that a box had not gone back when it answered the reads that have been sent so far. Every get
-    /// may need one, so they run one at a time, and a busy node's are large.
+    /// may need one, so the next begins only when the box has answered, and a busy node's are large. It does not wait for the
+    /// witnesses, whose links keep their own time.
     pub(crate) fn next_check(self: &Rc<Node>, lease: &Rc<Lease>) -> Round {
         self.share(
             lease,
             |standing| &standing.next_check,
             async |node, lease, begin| {
-                let _turn = lease.standing.checking.lock().await;
-                let round = begin()?;
+                let turn = lease.standing.checking.lock().await;
+                let (round, frame) = (begin()?, lease.reader().read(SCRATCH, 0, Flush::No));
                 let rest = node.wait_for_prompt_witnesses(lease);
-                node.check_again(lease, rest).await.map(|awaited| round.note_awaited(awaited))
+                let mut check = pin!(node.check_again(lease, rest));
+                let outcome = match select(check.as_mut(), pin!(node.await_next_check(frame))).await {
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right(_) => {
+                        drop(turn);
+                        check.await
+                    }
+                };
+                outcome.map(|awaited| round.note_awaited(awaited))
             },
         )
+    }
+
+    /// Ends when the box has answered the `frame` of a check. On a slow network it ends sooner, for a call that has just missed
+    /// that check would wait for a whole round trip.
+    async fn await_next_check(&self, frame: Ticket) {
+        let (context, spacing) = (&self.context, self.context.round_trip.get() / CHECKS_IN_FLIGHT);
+        if spacing < context.timing.tick {
+            _ = frame.await;
+        } else {
+            context.host.timeout(spacing, frame).await;
+        }
     }
 
     /// Steps share one round of `work`, until that says that it begins.
