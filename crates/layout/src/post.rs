@@ -7,10 +7,11 @@
 //! letter     checksum 8 | bucket 8 | floor 8 | pen 8 | after 8 | deadline 8 | number 4 | orders
 //! order      kind 1 | three words 24 | key length 2 | value length 2 | key | value
 //! reply      value 8 | seq 7, code 1 | checksum 8
-//! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and crowd 1 | seq 4
+//! sign       hash of the bucket and its floor 2 | second 1 | wish, odds and heirs 1 | seq 4
 //! thanks     number 8 | checksum 8                                      one for each lease slot
-//! log        receipts 2 | overwritten 2 | last used 4 | since 8 | receipts
+//! log        rows 2 | overwritten 2 | last used 4 | since 8 | counters and receipts
 //! receipt    pen 8 | seq 8 | value 8 | number 4 | slot 2 | code 1 | second 1
+//! counter    key 8 | overwritten 8 | zero 16                            no post has the number zero
 //! ```
 //!
 //! The pen of an order is its letter's, plus its place there. A log counts the last overwrite back from the state after its own,
@@ -19,6 +20,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use protocol::give_up::Counter;
 use protocol::post::{Log, Post, Receipt};
 
 use crate::bits::{checksum, checksum_words, words};
@@ -35,7 +37,7 @@ pub struct Outcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Slip {
     pub outcome: Outcome,
-    /// The lease slot of the post's author, whose [`Thanks`] acknowledge it.
+    /// Where the [`Thanks`] of the post's author are, which acknowledge it. The client gives the number its meaning.
     pub slot: u16,
     /// The lowest bits of the second in which it was made.
     pub second: u8,
@@ -65,11 +67,14 @@ impl PostLog {
 
     /// For the state with this `seq`. An overwrite that is too long ago is moved forward, beyond any post's window still.
     pub(crate) fn encode(&self, seq: u64, out: &mut Vec<u8>) {
-        out.put_u16_le(self.log.receipts.len() as u16);
+        out.put_u16_le(self.log.rows() as u16);
         let distance = seq.saturating_sub(self.log.overwritten).saturating_add(1);
         out.put_u16_le(if self.log.overwritten == 0 { 0 } else { distance.try_into().unwrap_or(u16::MAX) });
         out.put_u32_le(self.used_at_s);
         out.put_u64_le(self.log.since);
+        for &Counter { key, overwritten } in &self.log.counters {
+            out.extend_from_slice([key, overwritten, 0, 0].map(u64::to_le_bytes).as_flattened());
+        }
         for &Receipt { pen, number, seq, body: Slip { outcome, slot, second } } in &self.log.receipts {
             out.extend_from_slice([pen, seq, outcome.value as u64].map(u64::to_le_bytes).as_flattened());
             out.put_u32_le(number);
@@ -89,7 +94,10 @@ impl PostLog {
             let body = Slip { outcome: Outcome { code, value }, slot, second: bytes.get_u8() };
             Receipt { pen, number, seq, body }
         };
-        PostLog { log: Log { since, overwritten, receipts: (0..count).map(receipt).collect() }, used_at_s }
+        let mut receipts = Vec::from_iter((0..count).map(receipt));
+        let counters = receipts.extract_if(.., |it| it.number == 0);
+        let counters = counters.map(|it| Counter { key: it.pen, overwritten: it.seq }).collect();
+        PostLog { log: Log { since, overwritten, counters, receipts }, used_at_s }
     }
 }
 
@@ -238,17 +246,18 @@ pub struct Sign {
     pub second: u8,
     /// One put in two to this power should be posted. The others can count on being absorbed.
     pub odds: u8,
-    /// That state has served about two to this power of posts.
-    pub crowd: u8,
+    /// How many posters have since undertaken to make the next state, for nobody else did. After fifteen it is one again.
+    pub heirs: u8,
 }
 
 impl Sign {
     pub const ODDS_MAX: u8 = 7;
+    pub const HEIRS_MAX: u8 = 15;
 
     pub fn to_word(self, bucket: Bucket, floor: u64) -> u64 {
         let hash = checksum_words(floor, [bucket.to_word()]) << 48 | 1 << 63;
         hash | u64::from(self.second) << 40
-            | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.crowd) << 32
+            | u64::from(u8::from(self.is_wish) << 7 | self.odds << 4 | self.heirs) << 32
             | u64::from(self.seq)
     }
 
@@ -259,7 +268,7 @@ impl Sign {
             second,
             is_wish: both >> 7 == 1,
             odds: both >> 4 & Sign::ODDS_MAX,
-            crowd: both & 15,
+            heirs: both & Sign::HEIRS_MAX,
         };
         (sign.to_word(bucket, floor) == word).then_some(sign)
     }

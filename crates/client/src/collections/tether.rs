@@ -67,11 +67,15 @@ pub async fn tie(
     let own = Leads::from_iter(
         [(moves, key.clone())].into_iter().chain(next.map(|next| (moves + 1, next.clone()))),
     );
-    let stale =
-        if moves > 0 { stale_leads(hidden, site, moves).await.unwrap_or_default() } else { Leads::new() };
+    let stale = match moves > 0 && may_be_shared(hidden) {
+        true => Some(stale_leads(hidden, site, moves).await.unwrap_or_default()),
+        false => None,
+    };
     let tie = move |update: &mut Update, tether: &Bytes| {
         let old = decode(&update.get(tether).map(|item| item.value).unwrap_or_default())?;
-        let new = Leads::from_iter(old.difference(&stale).chain(&own).cloned());
+        let stays =
+            |lead: &&(u64, Bytes)| stale.as_ref().map_or(lead.0 >= moves, |stale| !stale.contains(*lead));
+        let new = Leads::from_iter(old.iter().filter(stays).chain(&own).cloned());
         if new != old {
             update.put_kind(tether, encode(&new), ValueKind::HIDDEN, None);
         }
@@ -105,6 +109,11 @@ pub enum Owner {
 pub fn may_be_lost(hidden: &Hidden) -> bool {
     let map = hidden.shared.node.map();
     map.partitions.iter().any(|it| it.membership.may_have_lost_tethers())
+}
+
+/// Whether any site may have two roots. Otherwise nobody needs to look for another.
+fn may_be_shared(hidden: &Hidden) -> bool {
+    hidden.shared.node.map().partitions.iter().any(|it| it.membership.has_accepted_a_loss())
 }
 
 /// Whether the root at `key` still lists a `site` that it has taken to another key. `tether` is the value of that site's.
@@ -204,6 +213,9 @@ pub async fn has_no_other_root(
     site: Site,
     own: Option<(&Bytes, u64)>,
 ) -> Result<bool, Error> {
+    if !may_be_shared(hidden) {
+        return Ok(true);
+    }
     let reading = read(hidden, site).await?;
     if !reading.is_in_doubt && own.is_some_and(|(key, moves)| reading.leads == [(moves, key.clone())].into())
     {
