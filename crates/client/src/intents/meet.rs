@@ -384,19 +384,27 @@ impl<'a> Errand<'a> {
         if geometry.tag_hash(anchor) == geometry.tag_hash(&intent.key) {
             return decision.await.map(|(decision, pulse)| (decision.verdict(), pulse));
         }
-        // Its coordinator may remove the intent while the anchor's boxes are out. That takes it up to a timeout.
-        let until_gone = pin!(self.until_gone(intent));
-        let (decision, pulse) = match select(pin!(decision), until_gone).await {
+        let Some((decision, pulse)) = self.unless_gone(intent, decision).await? else {
+            return Ok((Verdict::Discard, None));
+        };
+        self.act_on(intent, decision.verdict()).await.map(|()| (decision.verdict(), pulse))
+    }
+
+    /// Waits for an intent's `decision`. `None` if its coordinator removes the intent first, as it may while the anchor's boxes
+    /// are out. That takes it up to a timeout.
+    ///
+    /// A look at the intent may have its bucket's turn. So it must be dropped here, before anything else is done to that bucket.
+    async fn unless_gone<T>(self, intent: &Noted, decision: impl Future<Output = Result<T, Error>>) -> Result<Option<T>, Error> {
+        match select(pin!(decision), pin!(self.until_gone(intent))).await {
             Either::Left((Err(Error::Unavailable), until_gone)) => {
                 let age_ms = self.shared.context().clock.now().unix_ms().saturating_sub(intent.note.began_ms);
                 let patience = (self.shared.timeout * 3 / 2).saturating_sub(Duration::from_millis(age_ms));
                 let gone = self.shared.host().timeout(patience.min(self.time_left()?), until_gone).await;
-                return gone.map(|()| (Verdict::Discard, None)).ok_or(Error::Unavailable);
+                gone.map(|()| None).ok_or(Error::Unavailable)
             }
-            Either::Left((decision, _)) => decision?,
-            Either::Right(_) => return Ok((Verdict::Discard, None)),
-        };
-        self.act_on(intent, decision.verdict()).await.map(|()| (decision.verdict(), pulse))
+            Either::Left((decision, _)) => decision.map(Some),
+            Either::Right(_) => Ok(None),
+        }
     }
 
     async fn act_on(self, intent: &Noted, verdict: Verdict) -> Result<(), Error> {
