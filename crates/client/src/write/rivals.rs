@@ -10,13 +10,14 @@ use std::time::Duration;
 use fabric::Time;
 use layout::State;
 use protocol::{Heard, Rank};
-use replica::{Claim, ClaimWord, Claims, Fault, Lease, Retry, Step, register};
+use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
 use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::absorb;
 use crate::write::call::{Batch, Call, Origin};
 use crate::write::posts::TO_BE_POSTED;
+use crate::write::posts::posted::Zeal;
 #[cfg(doc)]
 use crate::write::posts::sign::Served;
 use crate::write::posts::sign::{Awaited, Glance};
@@ -69,7 +70,9 @@ impl Rivals {
             shared.hot.note_loss(bucket);
             shared.hot.note_rival(context, bucket);
             // The winner reads the board.
-            let yields = |call: &&Rc<Call>| call.posted.as_ref().is_some_and(|posted| !posted.insists.get());
+            let yields = |call: &&Rc<Call>| {
+                call.posted.as_ref().is_some_and(|posted| posted.zeal.get() != Zeal::Insists)
+            };
             batch
                 .iter()
                 .filter(yields)
@@ -142,7 +145,7 @@ impl Rivals {
             || batch.iter().flat_map(|call| &call.keys).any(|(key, _)| shared.stewards.is_at_work(key));
         let listens = has_rivals || runs_jobs() || shared.host().random().is_multiple_of(LISTEN_ONE_IN);
         let claims = listens.then(|| step.ask_claims()).flatten();
-        let glance = batch.iter().any(can_post).then(|| Glance::of(step)).flatten();
+        let glance = batch.iter().any(can_post).then(|| Glance::of(step));
         register::look(step).await?;
         absorb::absorb(&shared.overtaking, step, batch, &shared.run_again).await?;
         if let Some(glance) = glance {
@@ -152,7 +155,7 @@ impl Rivals {
                 .and_then(|top| step.holder(top).ok())
                 .is_some_and(|(_, it)| it.read_record);
             if may_have_log && batch.iter().any(|call| call.origin.is_postable()) {
-                shared.host().timeout(step.context().patience(), glance.ticket().clone()).await;
+                shared.host().timeout(step.context().patience(), glance.answered(step)).await;
             }
             self.heed_sign(shared, step, batch, &glance)?;
         }
@@ -181,11 +184,10 @@ impl Rivals {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
-            let place = step.meeting_place().map(|(_, route)| &route.lease);
-            let wishes =
-                |lease: &&Rc<Lease>| batch.iter().any(|call| goes(call) && wants_posts(shared, lease, call));
-            let wishes =
-                place.filter(wishes).inspect(|lease| glance.wish(lease, context, bucket, floor)).is_some();
+            let wishes = batch.iter().any(|call| goes(call) && wants_posts(shared, call));
+            if wishes {
+                glance.wish(context, bucket, floor);
+            }
             self.is_log_wished = wishes || glance.shows_wish(context, bucket, floor);
             return Ok(());
         };
@@ -205,12 +207,22 @@ impl Rivals {
         Ok(())
     }
 
+    /// Whether a batch should read the letters, though its server does not serve the bucket. A crowd that did would read them all
+    /// for each that wins, and a winner reads them anyway for its next state. But one that only takes its turn may have no next.
+    pub fn carries_posts(&self, shared: &Shared, batch: &Batch) -> bool {
+        let takes_turn = |call: &Rc<Call>| match &call.posted {
+            Some(posted) => posted.zeal.get() != Zeal::Asks,
+            None => !call.origin.is_postable(),
+        };
+        let may_be_next = self.senior.is_none() && (self.own.is_some() || batch.iter().any(takes_turn));
+        may_be_next || !shared.outbox.company.is_large(&shared.node)
+    }
+
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
     pub fn glance_again(&mut self, shared: &Shared, step: &Step, batch: &Batch, base: Rank) {
         let has_log = step.holder(base).is_ok_and(|(_, summary)| summary.read_record);
         self.last_glance = (has_log && batch.iter().any(can_post) && !shared.hot.serves(step.bucket))
-            .then(|| Glance::of(step))
-            .flatten();
+            .then(|| Glance::of(step));
     }
 
     /// An error if to win would only rob such a server of its round.
@@ -267,13 +279,13 @@ fn has_posts(batch: &Batch) -> bool {
 }
 
 /// Whether a call has lost enough to wish for a log.
-fn wants_posts(shared: &Shared, lease: &Rc<Lease>, call: &Call) -> bool {
+fn wants_posts(shared: &Shared, call: &Call) -> bool {
     let (races, is_increment) = (call.races.get(), call.needs == Needs::Values);
     let is_starving = || races >= STARVING_RACES && shared.host().now() - call.began > shared.timeout / 16;
     races >= shared.combine_after_races
         && (is_increment
             || is_starving()
-            || (shared.outbox.company.is_large(shared.host(), lease)
+            || (shared.outbox.company.is_large(&shared.node)
                 // A put needs no win once it is absorbed.
                 && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))
 }
@@ -285,7 +297,7 @@ fn can_post(call: &Rc<Call>) -> bool {
 /// Whether the server whose sign is up would carry the call out.
 fn is_served(shared: &Shared, call: &Call) -> bool {
     match &call.posted {
-        Some(posted) => !posted.insists.get(),
+        Some(posted) => posted.zeal.get() == Zeal::Asks,
         None => call.origin.is_postable() && shared.host().now() < shared.post_by(call.deadline),
     }
 }
