@@ -394,7 +394,11 @@ impl<'a> Errand<'a> {
     /// are out. That takes it up to a timeout.
     ///
     /// A look at the intent may have its bucket's turn. So it must be dropped here, before anything else is done to that bucket.
-    async fn unless_gone<T>(self, intent: &Noted, decision: impl Future<Output = Result<T, Error>>) -> Result<Option<T>, Error> {
+    async fn unless_gone<T>(
+        self,
+        intent: &Noted,
+        decision: impl Future<Output = Result<T, Error>>,
+    ) -> Result<Option<T>, Error> {
         match select(pin!(decision), pin!(self.until_gone(intent))).await {
             Either::Left((Err(Error::Unavailable), until_gone)) => {
                 let age_ms = self.shared.context().clock.now().unix_ms().saturating_sub(intent.note.began_ms);
