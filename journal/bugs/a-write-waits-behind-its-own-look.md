@@ -12,4 +12,5 @@ A look that was under way had the bucket's turn. The call then went on to carry 
 
 **Cost.** None.
 
-**Test.** `a_write_that_meets_an_intent_does_not_wait_behind_its_own_look_at_it`.
+**Test.** The one that found it, which now plays 16 pools and not three. Without the fix a call is refused on 5 of 30.
+A script in which an increment meets a dead coordinator's intents amid stalls did not fail on 40 pools, so it was not kept.

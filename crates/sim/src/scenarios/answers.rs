@@ -297,14 +297,14 @@ fn slow_updates_that_crowd_one_key_do_not_abort_each_other() {
     on_seeds(12, &run);
 }
 
-/// Rivals on other servers are in no line.
+/// Rivals on other servers are in no line. In one pool of six, a decision comes while a look at its intent is under way.
 #[test]
 fn large_transactions_of_three_servers_take_little_longer_together_than_in_a_row() {
     let adjust = |recipe: &mut Recipe| {
         be_patient(recipe);
         (recipe.client.calls_max, recipe.client.timeout) = (256, ms(600_000));
     };
-    play_on_seeds(3, adjust, async |pool, caller| {
+    play_on_seeds(16, adjust, async |pool, caller| {
         let (world, others) = (&pool.world, [(); 2].map(|()| pool.start(Role::Server)));
         world.sleep(ms(500)).await;
         let mut callers = Vec::from_iter(others.iter().filter_map(|it| it.caller()));

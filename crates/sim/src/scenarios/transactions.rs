@@ -98,31 +98,6 @@ fn a_coordinator_that_dies_at_any_point_blocks_no_key() {
     });
 }
 
-/// While it reads the decision, it also looks now and then whether the intent has gone. Its stalls let the two overlap.
-#[test]
-fn a_write_that_meets_an_intent_does_not_wait_behind_its_own_look_at_it() {
-    play_on(super::answers::be_patient, async |pool, caller| {
-        kill_all(pool, Role::Mender);
-        let process = caller.process.clone();
-        drop(upon(pool, move |pool, access, place| {
-            let is_due = Rc::ptr_eq(access.sender, &process) && matches!(place, Place::Head { .. });
-            if is_due && pool.world.dice.one_in(4) {
-                process.pause_until(pool.world.now() + ms(20));
-            }
-            false
-        }));
-        for nth in 1..=SWAPS {
-            let coordinator = begin_and_sleep(pool, transfer(0, 1), nth, ms(1000)).await?;
-            pool.kill(&coordinator);
-            for key in [nth % 2, 1 - nth % 2] {
-                let add = Request::Increment { key: key as Key, by: 1, min: i64::MIN, max: i64::MAX };
-                done(pool.workload.call(&caller, add).await)?;
-            }
-        }
-        Ok(())
-    });
-}
-
 #[test]
 fn the_mender_tidies_up_what_nobody_meets() {
     play_on(in_pairs, async |pool, caller| {
