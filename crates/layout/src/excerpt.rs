@@ -71,7 +71,7 @@ impl Excerpt {
         if sum != excerpt_checksum(geometry, bucket, head, front, rest).to_le_bytes() {
             return Parsed::Damaged;
         }
-        Parsed::Sound(Header::decode(front, rest, |seq, _| PostLog { log: Log::open(seq), used_at_s: 0 }))
+        Parsed::Sound(Header::decode(front, rest, |_, _| PostLog { log: Log::open(0), used_at_s: 0 }))
     }
 }
 

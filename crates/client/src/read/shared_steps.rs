@@ -11,17 +11,17 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use fabric::Time;
+use fabric::{Host, Time};
 use futures::channel::oneshot::{self, Sender};
 
 use crate::error::Error;
-use crate::read::get::get_in_steps;
-use crate::shared::Shared;
 use crate::types::Found;
 
+type Outcome = Result<Found, Error>;
+
 /// The keys that some get is taking steps for.
-#[derive(Default)]
-pub struct SharedSteps(RefCell<BTreeMap<Bytes, Crowd>>);
+#[derive(Clone, Default)]
+pub struct SharedSteps(Rc<RefCell<BTreeMap<Bytes, Crowd>>>);
 
 #[derive(Default)]
 struct Crowd {
@@ -33,7 +33,7 @@ struct Crowd {
 
 struct Waiter {
     deadline: Time,
-    outcome: Sender<Result<Found, Error>>,
+    outcome: Sender<Outcome>,
 }
 
 /// Marks a key for as long as its first get takes steps.
@@ -65,33 +65,38 @@ impl SharedSteps {
         }
         outcome
     }
-}
 
-/// The outcome of the next shared get of `key`. `None` after half of the time that is left: a step that has more time waits
-/// longer for a silent box, and the caller may do better by itself.
-pub async fn join(shared: &Rc<Shared>, key: &[u8], deadline: Time) -> Option<Result<Found, Error>> {
-    let (host, (outcome, told)) = (shared.host(), oneshot::channel());
-    let has_task = shared.shared_steps.change(key, |crowd| {
-        let has_task = crowd.waiting.is_some();
-        crowd.waiting.get_or_insert_default().push(Waiter { deadline, outcome });
-        has_task
-    });
-    if !has_task {
-        host.spawn(Box::pin(make_gets(shared.clone(), Bytes::copy_from_slice(key))));
-    }
-    host.timeout(deadline.saturating_sub(host.now()) / 2, told).await?.ok()
-}
-
-async fn make_gets(shared: Rc<Shared>, key: Bytes) {
-    loop {
-        let waiters = shared.shared_steps.change(&key, |crowd| {
-            let mut waiters = crowd.waiting.take().unwrap_or_default();
-            waiters.retain(|it| !it.outcome.is_canceled());
-            crowd.waiting = (!waiters.is_empty()).then(Vec::new);
-            waiters
+    /// The outcome of the next shared get of `key`, which some such `get` makes. `None` after half of the time that is left: a
+    /// step that has more time waits longer for a silent box, and the caller may do better by itself.
+    pub async fn join(
+        &self,
+        host: &(dyn Host + 'static),
+        (key, deadline): (&[u8], Time),
+        get: impl AsyncFn(&[u8], Time) -> Outcome + 'static,
+    ) -> Option<Outcome> {
+        let (outcome, told) = oneshot::channel();
+        let has_task = self.change(key, |crowd| {
+            let has_task = crowd.waiting.is_some();
+            crowd.waiting.get_or_insert_default().push(Waiter { deadline, outcome });
+            has_task
         });
-        let Some(deadline) = waiters.iter().map(|it| it.deadline).max() else { return };
-        let outcome = get_in_steps(&shared, &key, deadline, None).await;
-        waiters.into_iter().for_each(|it| _ = it.outcome.send(outcome.clone()));
+        if !has_task {
+            host.spawn(Box::pin(self.clone().make_gets(Bytes::copy_from_slice(key), get)));
+        }
+        host.timeout(deadline.saturating_sub(host.now()) / 2, told).await?.ok()
+    }
+
+    async fn make_gets(self, key: Bytes, get: impl AsyncFn(&[u8], Time) -> Outcome) {
+        loop {
+            let waiters = self.change(&key, |crowd| {
+                let mut waiters = crowd.waiting.take().unwrap_or_default();
+                waiters.retain(|it| !it.outcome.is_canceled());
+                crowd.waiting = (!waiters.is_empty()).then(Vec::new);
+                waiters
+            });
+            let Some(deadline) = waiters.iter().map(|it| it.deadline).max() else { return };
+            let outcome = get(&key, deadline).await;
+            waiters.into_iter().for_each(|it| _ = it.outcome.send(outcome.clone()));
+        }
     }
 }
