@@ -79,15 +79,12 @@ impl Overtaking {
     }
 }
 
-/// Lets `state` stand in for other puts, if the batch began with one, or has posts and ended with one. The batch must be in the
-/// order in which it ran.
+/// Lets `state` stand in for other puts, if the batch has one. The batch must be in the order in which it ran.
 pub fn offer(batch: &Batch, state: &mut State) {
-    let has_posts = batch.iter().any(|call| call.posted.is_some());
-    let from_end = |place| &batch[if has_posts { batch.len() - 1 - place } else { place }];
-    let puts = || (0..batch.len()).map(from_end).take_while(|call| call.needs == Needs::Nothing);
+    let puts = || batch.iter().rev().filter(|call| call.needs == Needs::Nothing);
     // Only puts of the subject can be absorbed, so a write of another key in the batch must not take its place.
-    if let Some(first) = puts().next().filter(|_| batch.len() > 1) {
-        state.entries.sort_by_key(|entry| entry.fingerprint != first.keys[0].1);
+    if let Some(last) = puts().next().filter(|_| batch.len() > 1) {
+        state.entries.sort_by_key(|entry| entry.fingerprint != last.keys[0].1);
     }
     let subject = state.entries.first().map(|entry| entry.fingerprint);
     let has_put_subject = |call: &Rc<Call>| Some(call.keys[0].1) == subject && call.is_effective();
