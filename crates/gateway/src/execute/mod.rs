@@ -7,6 +7,7 @@ pub(crate) mod get_batch;
 pub(crate) mod helper_job;
 pub(crate) mod key_search;
 pub(crate) mod many_gets;
+mod one_string;
 pub(crate) mod pipeline;
 pub(crate) mod read_batch;
 pub(crate) mod script_batch;
@@ -21,11 +22,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::internal::Sight;
-use client::{Error, Expiry, Increment, ValueKind};
+use client::{Error, Increment, ValueKind};
 use fabric::Time;
 
 use smallvec::SmallVec;
 
+use self::one_string::Start;
 use crate::commands::{Request, needs_of, strings};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply};
@@ -119,10 +121,12 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 && goes_on(&replies) {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
-        let leading = if are_gets_and_sets(rest) && !store.worker.shared.mesh.events().are_on() {
-            Box::pin(gets_and_sets(store, rest, bytes_max)).await
-        } else {
-            Box::pin(in_one_update(store, rest)).await
+        let (tried, leading) = match one_string::start(store, rest) {
+            Start::Gets(count) => {
+                (&rest[..count], Box::pin(one_string::gets(store, &rest[..count], bytes_max)).await)
+            }
+            Start::Put(put) => (rest, Box::pin(put.make(store)).await),
+            Start::Update(count) => (&rest[..count], Box::pin(in_one_update(store, &rest[..count])).await),
         };
         match leading {
             // The first is a script that is slow, or uses other keys.
@@ -132,7 +136,11 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
             Err(error) if error.is_unavailable_or_unknown() => {
-                replies.extend(rest.iter().map(|request| error_of_fold(request, &error)))
+                replies.extend(tried.iter().map(|request| error_of_fold(request, &error)));
+                replies.resize(
+                    requests.len(),
+                    if error.is_unknown() { Error::Unavailable.into() } else { error },
+                );
             }
             // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
             Err(_) => break,
@@ -170,37 +178,6 @@ async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
         replies
     };
     store.update(needs_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
-}
-
-fn are_gets_and_sets(requests: &[Request]) -> bool {
-    requests.iter().all(|Request { command, words, .. }| {
-        matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
-    })
-}
-
-/// Answers one or more of the first commands, which are GETs and bare SETs of one key. Those need no update,
-/// which on a hot key would race with every other server. The GETs before the first SET share a get. From that
-/// SET on, all take effect together with a put of the last value.
-async fn gets_and_sets(store: &Store, requests: &[Request], bytes_max: usize) -> Result<Vec<Reply>, Reply> {
-    let key = &requests[0].words[1];
-    let value_set_by = |request: &Request| request.words.get(2).cloned();
-    let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
-    if leading_gets > 0 {
-        let reply = Reply::from(store.find(key).await?.item());
-        let fitting = bytes_max.div_ceil(reply.footprint_bytes());
-        return Ok(vec![reply; leading_gets.min(fitting)]);
-    }
-    let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
-    store.put(key, last_value, Expiry::Never).await?;
-    let mut current = Reply::Nil;
-    let reply_to = |request| match value_set_by(request) {
-        Some(value) => {
-            current = Reply::Bulk(value);
-            Reply::OK
-        }
-        None => current.clone(),
-    };
-    Ok(requests.iter().map(reply_to).collect())
 }
 
 /// The reply to a read of one key, and where it was found.

@@ -72,10 +72,13 @@ fn a_write_takes_no_longer_for_the_writes_of_other_tags_that_are_under_way() {
         let write = |number| format!("SET seat{} held", number % 12);
         scene.stream(&mut client, (12, 20 * ROUND_TRIP), write).await?;
         let alone = median(&scene.stream(&mut client, (24, 20 * ROUND_TRIP), write).await?);
-        let answered = scene.stream(&mut client, (96, ROUND_TRIP), write).await?;
+        // A write takes several round trips, so each comes while others are under way. None comes just as one ends.
+        let answered = scene.stream(&mut client, (96, ROUND_TRIP * 7 / 10), write).await?;
         assert!(answered.iter().all(|(reply, _)| reply == "+OK"), "{answered:?}");
         let took = median(&answered);
-        (took <= alone + ROUND_TRIP).then_some(()).ok_or(format!("it takes {took:?}, and alone {alone:?}"))
+        (took <= alone + ROUND_TRIP / 2)
+            .then_some(())
+            .ok_or(format!("it takes {took:?}, and alone {alone:?}"))
     });
 }
 
@@ -89,6 +92,77 @@ fn a_reply_leaves_though_a_later_command_hangs() {
         assert!(client.has_reply_within(&scene, ms(100)).await);
         assert_eq!(client.whole_reply().await?, "$1 1");
         assert!(!client.has_reply_within(&scene, ms(100)).await, "the other key was refused at once");
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_that_have_waited_long_behind_failures_are_refused() {
+    calm::play(async |scene: Scene| {
+        let (world, mut client) = (&scene.pool.world, scene.dial_by_key().await?);
+        client.expect("CLIENT PATIENT ON => +OK").await?;
+        let until = world.now() + ms(10_000);
+        scene.pool.network.boxes.iter().for_each(|model| model.process().pause_until(until));
+        client.send(&"PING\r\nGET other\r\nINCR k\r\n".repeat(40)).await?;
+        let last = scene.replies(&mut client, 120).await?.remove(119);
+        last.contains("held up").then_some(()).ok_or(format!("the last write is answered {last}"))
+    });
+}
+
+/// Each step of the key has commands of several connections, and most puts set a deadline.
+#[test]
+fn a_hot_seat_that_many_connections_hold_and_look_at_takes_no_guards() {
+    calm::play(async |scene: Scene| {
+        let (scene, world) = (&scene, &scene.pool.world);
+        scene.dial_by_key().await?;
+        let command = |_| match world.dice.below(16) {
+            0..3 => "SET seat held EX 600".into(),
+            3 => "SET seat sold IFEQ free EX 600".into(),
+            _ => "GET seat".into(),
+        };
+        let buyer = async |_| {
+            scene.stream(&mut scene.connect_with(0, SOCKET_BYTES), (200, ROUND_TRIP), command).await
+        };
+        let answered = futures::future::try_join_all((0..12).map(buyer)).await?.concat();
+        assert!(answered.iter().all(|(reply, _)| !reply.starts_with('-')), "{answered:?}");
+        let trips = median(&answered).div_duration_f64(ROUND_TRIP);
+        (trips < 14.5).then_some(()).ok_or(format!("a command takes {trips:.1} round trips"))
+    });
+}
+
+#[test]
+fn a_fold_of_one_string_answers_and_stores_what_its_commands_would_one_by_one() {
+    const COMMANDS: [&str; 12] = [
+        "GET #",
+        "GET #",
+        "DEL #",
+        "SET # a",
+        "SET # b EX 1000",
+        "SET # a EXAT 1",
+        "SET # c NX",
+        "SET # c NX EX 2000",
+        "SET # a XX",
+        "SET # d IFEQ a EX 3000",
+        "SET # e IFEQ b",
+        "SET # b KEEPTTL",
+    ];
+    calm::play(async |scene: Scene| {
+        let (dice, mut client) = (&scene.pool.world.dice, scene.dial_by_key().await?);
+        for _ in 0..300 {
+            let commands = Vec::from_iter((0..dice.within(2..=6)).map(|_| dice.pick(&COMMANDS)));
+            let on = |key: &'static str| commands.iter().map(move |command| command.replace('#', key));
+            let mut folded = client.pipeline(&Vec::from_iter(on("folded"))).await;
+            let mut single = Vec::new();
+            for command in on("single") {
+                single.extend(client.pipeline(&[command]).await);
+            }
+            for (key, replies) in [("folded", &mut folded), ("single", &mut single)] {
+                replies.push(client.call(&format!("GET {key}")).await?);
+                let left_s: i64 = client.call(&format!("TTL {key}")).await?[1..].parse().expect("a number");
+                replies.push(format!("about {} thousand seconds", (left_s + 500) / 1000));
+            }
+            assert_eq!(folded, single, "{commands:?}");
+        }
         Ok(())
     });
 }
