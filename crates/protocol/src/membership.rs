@@ -207,6 +207,11 @@ impl Membership {
         self.salvaged_at_ms & 1 == 1
     }
 
+    /// Whether an operator has ever accepted such a loss.
+    pub fn has_accepted_a_loss(&self) -> bool {
+        self.salvaged_at_ms > 0
+    }
+
     /// Records that a walk which began after the last loss has given each collection its tethers.
     pub fn note_tethers_tied(&mut self) {
         self.salvaged_at_ms += self.salvaged_at_ms & 1;
