@@ -264,7 +264,8 @@ pub async fn raise_epoch(link: &Link) -> Result<Epoch, Broken> {
 /// Behind a queue steps take longer, and so it waits longer. To revoke all leases then would put their writes in doubt, and
 /// make the queue longer still.
 pub async fn grace(host: &(dyn Host + 'static), link: &Link, patience: Duration) -> Result<(), Broken> {
-    let longer_from = Timing::default().step_limit / STEP_ROUND_TRIPS;
+    // A quick call and the step that takes over from it share one era.
+    let longer_from = Timing::default().step_limit / (2 * STEP_ROUND_TRIPS);
     let stretch =
         |round_trip: Duration| round_trip.div_duration_f64(longer_from).clamp(1.0, GRACE_STRETCH_MAX);
     grace_for(host, link, |round_trip| patience.mul_f64(stretch(round_trip))).await

@@ -24,6 +24,8 @@ use crate::signal::Signal;
 
 /// A late frame is forgotten after this long.
 const LAG_MEMORY: Duration = Duration::from_secs(10);
+/// Where round trips are long, a box is judged by its own, up to this many times those of most boxes.
+const PACE_SPREAD_MAX: u32 = 4;
 
 pub struct Lease {
     pub link: Rc<Link>,
@@ -313,7 +315,13 @@ impl Lease {
             |link: &Link| link.waiting_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
         let silence = self.silence_at(now);
         self.note_silence(now, silence);
-        let limit = self.context.patience().max((crowded * 4).min(timing.step_limit / 2));
+        // To do without a box changes the views of its buckets. That does not pay for one that is a few times slower than most.
+        let own_pace = self.slow_round_trip.get().min(self.context.round_trip.get() * PACE_SPREAD_MAX);
+        static IS_OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("PPOOL_NO_OWN_PACE").is_some());
+        let is_far = self.context.round_trip.get() * 4 >= timing.suspect_after && !*IS_OFF;
+        let usual = if is_far { crowded.max(own_pace) } else { crowded };
+        let limit = self.context.patience().max((usual * 4).min(timing.step_limit));
         let lateness = silence.max(round_trip);
         if self.lateness().is_some() {
             self.lateness.set(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));
