@@ -130,8 +130,8 @@ pub struct Node {
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
     pacer: OnceCell<Pacer>,
-    /// How many boxes it keeps busy, if it is [narrow](pace).
-    spread: Cell<Option<usize>>,
+    /// It keeps only [a few boxes](pace) busy.
+    is_narrow: Cell<bool>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     /// The children whose splits it goes on with, after the calls that began them.
@@ -182,7 +182,7 @@ impl Node {
             announced: RefCell::default(),
             may_veto: Cell::new(false),
             pacer: OnceCell::new(),
-            spread: Cell::new(None),
+            is_narrow: Cell::new(false),
             vetoing: RefCell::default(),
             splitting: RefCell::default(),
             fetching_map: Cell::new(false),
@@ -234,7 +234,8 @@ impl Node {
         let pace = |box_id, link: &Link| {
             let group = groups.iter().position(|group| group.contains(box_id));
             let rounds = self.pacer.get().and_then(|it| it.rounds(boxes, group));
-            pace::pace(link, self.spread.get().unwrap_or(boxes), rounds.as_ref());
+            let pace = if self.is_narrow.get() { pace::pace_narrow } else { pace::pace };
+            pace(link, boxes, rounds.as_ref());
         };
         era.leases().for_each(|lease| pace(lease.box_id, &lease.link));
         // Beside a box that is out, nearly every round asks a witness-only box too.
@@ -245,17 +246,20 @@ impl Node {
         }
     }
 
-    pub(crate) fn review_spread(&self) {
+    /// For each tick. A small pool has no window to pass.
+    pub(crate) fn keep_pace(&self, now: Time) {
         let era = self.era();
-        if self.pacer.get().is_some()
-            && era.leases().map(|it| it.sent.get()).sum::<u64>() >= pace::SAMPLE_BYTES
-        {
-            let spread = pace::narrow_spread(era.leases().map(|it| it.sent.take()));
-            let spread = spread.filter(|_| std::env::var_os("PPOOL_NEVER_NARROW").is_none());
-            if self.spread.replace(spread) != spread {
+        if self.pacer.get().is_none() || era.leases.len() <= pace::SMALL_POOL_BOXES {
+            return;
+        }
+        if era.leases().map(|it| it.sent.get()).sum::<u64>() >= pace::SAMPLE_BYTES {
+            let is_narrow = pace::is_narrow(era.leases().map(|it| it.sent.take()));
+            let is_narrow = is_narrow && std::env::var_os("PPOOL_NEVER_NARROW").is_none();
+            if self.is_narrow.replace(is_narrow) != is_narrow {
                 self.pace_links();
             }
         }
+        era.leases().filter(|_| self.is_narrow.get()).for_each(|lease| pace::hasten(&lease.link, now));
     }
 
     /// Takes a map that a majority of the boxes holds, if it is newer than the one that the node has. Returns whether it has.

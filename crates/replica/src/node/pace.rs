@@ -5,18 +5,22 @@
 //! replies while another's frames are away.
 //!
 //! A cluster's gateway has the keys of only a few boxes, however large the pool is. Such a **narrow** server fills its frames
-//! as in a small pool, and a window would only make its calls wait (journal/scale-window.md).
+//! in far less than a long round trip, so they leave at a fixed pace and wait for no reply (journal/scale-window.md).
 
 use std::cell::RefCell;
+use std::time::Duration;
 
-use fabric::{Link, Rounds};
+use fabric::{Link, Rounds, Time};
 use layout::Map;
 use protocol::BoxSet;
 
-const SMALL_POOL_BOXES: usize = 5;
+pub(super) const SMALL_POOL_BOXES: usize = 5;
 const LARGE_POOL_BOXES: usize = 12;
 /// Whether a server is narrow is judged each time that it has sent this much.
 pub(super) const SAMPLE_BYTES: u64 = 256 << 10;
+/// A tick that finds a narrow server's last frame this old sends the next. So one leaves at every second tick.
+const NARROW_GAP: Duration = Duration::from_micros(1500);
+const NARROW_FRAMES_MAX: usize = 32;
 
 /// One server's rounds, by group.
 #[derive(Default)]
@@ -44,11 +48,22 @@ pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
     });
 }
 
-/// Over how many boxes a narrow server has spread the bytes that it has `sent` to each. A box with a small share counts for little.
-pub(super) fn narrow_spread(sent: impl Iterator<Item = u64>) -> Option<usize> {
+/// The same for a narrow server, whose ticks must also [hasten] the link.
+pub(super) fn pace_narrow(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
+    pace(link, boxes.min(LARGE_POOL_BOXES - 1), rounds);
+}
+
+pub(super) fn hasten(link: &Link, now: Time) {
+    if !link.greeting().on_disk {
+        link.send_if_none_since(now.saturating_sub(NARROW_GAP), NARROW_FRAMES_MAX);
+    }
+}
+
+/// By the bytes that a server has `sent` to each box. A box with a small share counts for little.
+pub(super) fn is_narrow(sent: impl Iterator<Item = u64>) -> bool {
     let (sum, squares) =
         sent.map(|it| it as f64).fold((0.0, 0.0), |(sum, squares), it| (sum + it, squares + it * it));
-    Some((sum * sum / squares).round() as usize).filter(|&boxes| boxes <= SMALL_POOL_BOXES)
+    (sum * sum / squares).round() as usize <= SMALL_POOL_BOXES
 }
 
 /// Each box that has a replica is in one group: that of its first partition.
@@ -75,7 +90,7 @@ fn boxes_that_hold_the_same_keys_are_a_group_and_none_is_in_two() {
 
 #[test]
 fn a_server_is_narrow_only_if_few_boxes_get_nearly_all_its_bytes() {
-    let beside = |busy: &[u64], other| narrow_spread(busy.iter().copied().chain([other; 21]));
-    assert_eq!(beside(&[1000, 900, 900], 10), Some(3));
-    assert_eq!(beside(&[1000, 900, 900], 300), None);
+    let beside = |busy: &[u64], other| is_narrow(busy.iter().copied().chain([other; 21]));
+    assert!(beside(&[1000, 900, 900], 10));
+    assert!(!beside(&[1000, 900, 900], 300));
 }

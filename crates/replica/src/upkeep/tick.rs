@@ -198,7 +198,7 @@ fn tick(node: &Rc<Node>, poll_every: Duration) -> bool {
         context.lag.set(middle(node.era().leases().map(|lease| lease.lag(now))).unwrap_or_default());
     }
     node.review_witnesses(now);
-    node.review_spread();
+    node.keep_pace(now);
     if node.map_is_old.get() && !node.fetching_map.replace(true) {
         context.host.spawn(Box::pin(seek_map(node.clone())));
     }
