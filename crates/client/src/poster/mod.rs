@@ -12,6 +12,7 @@ use crate::error::Error;
 use crate::intents::submit;
 use crate::recall::Recall;
 use crate::shared::Shared;
+use crate::types::Condition;
 use crate::update::{Needs, Update};
 use crate::write::call::{Origin, Terms};
 use crate::write::posts::order::{Order, Outcome};
@@ -32,7 +33,8 @@ pub async fn write(
     let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
     // Other writes may need no post after a look.
-    let mut races = !is_add || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
+    let needs_state = is_add || (may_post && order == Order::Delete(Condition::Present));
+    let mut races = !needs_state || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
     loop {
         if races {
             let origin = match order {

@@ -129,11 +129,11 @@ impl Rivals {
             // States above those that it has heard of may have been committed before its calls began.
             return register::look(step).await;
         }
-        if self.races == 0
+        if self.races <= crate::tr("w2")
             && !shared.hot.has_log(shared.context(), step.bucket)
             && shared.overtaking.begin(step, batch)
         {
-            Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
+            Box::pin(absorb::watch(shared, step, batch)).await?;
             if batch.is_empty() {
                 return Ok(());
             }
@@ -281,13 +281,14 @@ fn has_posts(batch: &Batch) -> bool {
 /// Whether a call has lost enough to wish for a log.
 fn wants_posts(shared: &Shared, call: &Call) -> bool {
     let (races, is_increment) = (call.races.get(), call.needs == Needs::Values);
-    let is_starving = || races >= STARVING_RACES && shared.host().now() - call.began > shared.timeout / 16;
+    let is_slow = || shared.host().now() - call.began > shared.timeout / 16;
+    let is_starving = || races >= STARVING_RACES && is_slow();
     races >= shared.combine_after_races
         && (is_increment
             || is_starving()
             || (shared.outbox.company.is_large(&shared.node)
                 // A put needs no win once it is absorbed.
-                && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))
+                && (call.origin != Origin::Put || (races - shared.combine_after_races >= PUT_RACES && (is_slow() || crate::tr("hasty") > 0)))))
 }
 
 fn can_post(call: &Rc<Call>) -> bool {

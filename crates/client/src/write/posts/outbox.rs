@@ -28,6 +28,8 @@ pub struct Outbox {
     pub slowness: Cell<Duration>,
     /// How long they have waited on average.
     pub mean_wait: Cell<Duration>,
+    /// About the least that they have lately waited for their replies.
+    pub least_wait: Cell<Duration>,
     /// The server makes no more states for the sake of others' posts alone.
     pub closing: Cell<bool>,
 }
