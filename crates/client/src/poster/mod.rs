@@ -16,6 +16,7 @@ use crate::types::Condition;
 use crate::update::{Needs, Update};
 use crate::write::call::{Origin, Terms};
 use crate::write::posts::order::{Order, Outcome};
+use crate::write::posts::sign::Served;
 use crate::write::posts::{TO_BE_POSTED, lane};
 
 /// A write that has been posted this often in vain races to its end.
@@ -32,9 +33,14 @@ pub async fn write(
     let is_add = matches!(order, Order::Add { .. });
     let may_post = terms.recall.is_none() || is_add;
     let mut posts_left = if may_post { POSTS_MAX } else { 0 };
-    // Other writes may need no post after a look.
-    let needs_state = is_add || (may_post && order == Order::Delete(Condition::Present));
-    let mut races = !needs_state || shared.hot.served(shared.context(), shared.locate(&key).0).is_none();
+    let bucket = shared.locate(&key).0;
+    let needs_no_look = |served: Served| match order {
+        Order::Add { .. } | Order::Delete(Condition::Present) => true,
+        Order::Put { condition: None, .. } => served.sign.odds == 0 && !shared.outbox.is_busy(bucket),
+        // A condition that is false needs no post.
+        _ => false,
+    };
+    let mut races = !(may_post && shared.hot.served(shared.context(), bucket).is_some_and(needs_no_look));
     loop {
         if races {
             let origin = match order {

@@ -15,7 +15,6 @@ use protocol::{Heard, Rank};
 use replica::register;
 use replica::{Fault, Step};
 
-use crate::shared::Shared;
 use crate::update::Needs;
 use crate::write::call::{Batch, Call, RunAgain, succeed_when_confirmed};
 
@@ -47,6 +46,11 @@ impl Overtaking {
     #[inline]
     pub fn has_score(&self, bucket: Bucket) -> bool {
         self.place(bucket).1 > 0
+    }
+
+    /// Whether nearly all batches have been, so that there are several other servers at it.
+    pub fn is_crowded(&self, bucket: Bucket) -> bool {
+        self.place(bucket).1 == SCORE_MAX
     }
 
     fn note_absorbed(&self, bucket: Bucket) {
@@ -97,29 +101,22 @@ pub fn offer(batch: &Batch, state: &mut State) {
 
 /// Hears a quorum, and then one replica again and again: about four exchanges, where a lost race takes ten.
 /// Unless every call has been overtaken, the step has begun to hear the bucket anew.
-pub async fn watch(shared: &Shared, step: &Step, batch: &mut Batch) -> Result<(), Fault> {
-    let (overtaking, host) = (&shared.overtaking, shared.host());
-    let mut asked_at = host.now();
+pub async fn watch(
+    overtaking: &Overtaking,
+    step: &Step,
+    batch: &mut Batch,
+    run_again: &RunAgain,
+) -> Result<(), Fault> {
     step.hear_quorum().await?;
     note_ceiling(step, batch);
-    // The rarer it is that a put gets to write, the more servers are watching.
-    let looks_to_skip = u32::from(overtaking.place(step.bucket).1.saturating_sub(WATCH_FROM)) * crate::tr("wn");
-    let (first, mut idle_rounds) = (step.heard().latest()?, 0);
-    while idle_rounds < WATCH_ROUNDS + crate::tr("wr") as usize {
-        let latest = step.heard().latest()?;
-        let took = (host.now() - asked_at).min(step.context().round_trip.get());
-        shared.pause_looking(took * looks_to_skip / 4).await;
-        let (holder, _) = step.holder(latest)?;
-        asked_at = host.now();
+    for _ in 0..WATCH_ROUNDS {
+        let (holder, _) = step.holder(step.heard().latest()?)?;
         step.ask(holder.into());
         step.hear(holder.into()).await;
-        absorb(overtaking, step, batch, &shared.run_again).await?;
+        absorb(overtaking, step, batch, run_again).await?;
         if batch.is_empty() {
             return Ok(());
         }
-        // It takes two states to absorb a put, unless the first is sure.
-        let is_first_step = latest == first && step.heard().latest()? != first && crate::tr("w1") > 0;
-        idle_rounds = if is_first_step { 0 } else { idle_rounds + 1 };
     }
     overtaking.note_not_absorbed(step.bucket);
     step.hear_all().await;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fabric::Time;
-use layout::State;
+use layout::{Bucket, State};
 use protocol::{Heard, Rank};
 use replica::{Claim, ClaimWord, Claims, Fault, Retry, Step, register};
 
@@ -129,11 +129,11 @@ impl Rivals {
             // States above those that it has heard of may have been committed before its calls began.
             return register::look(step).await;
         }
-        if self.races <= crate::tr("w2")
+        if self.races == 0
             && !shared.hot.has_log(shared.context(), step.bucket)
             && shared.overtaking.begin(step, batch)
         {
-            Box::pin(absorb::watch(shared, step, batch)).await?;
+            Box::pin(absorb::watch(&shared.overtaking, step, batch, &shared.run_again)).await?;
             if batch.is_empty() {
                 return Ok(());
             }
@@ -184,7 +184,7 @@ impl Rivals {
         let (context, bucket, floor) = (step.context(), step.bucket, step.partition().floor.plus(0));
         let goes = |call: &Call| call.origin.is_postable() && is_served(shared, call);
         let Some(served) = glance.served_in(step) else {
-            let wishes = batch.iter().any(|call| goes(call) && wants_posts(shared, call));
+            let wishes = batch.iter().any(|call| goes(call) && wants_posts(shared, bucket, call));
             if wishes {
                 glance.wish(context, bucket, floor);
             }
@@ -279,16 +279,17 @@ fn has_posts(batch: &Batch) -> bool {
 }
 
 /// Whether a call has lost enough to wish for a log.
-fn wants_posts(shared: &Shared, call: &Call) -> bool {
+fn wants_posts(shared: &Shared, bucket: Bucket, call: &Call) -> bool {
     let (races, is_increment) = (call.races.get(), call.needs == Needs::Values);
-    let is_slow = || shared.host().now() - call.began > shared.timeout / 16;
-    let is_starving = || races >= STARVING_RACES && is_slow();
+    let is_starving = || races >= STARVING_RACES && shared.host().now() - call.began > shared.timeout / 16;
     races >= shared.combine_after_races
         && (is_increment
             || is_starving()
+            // Each look of a server that has no other calls takes frames of its own, and a post needs the fewest.
+            || (!shared.is_busy() && shared.overtaking.is_crowded(bucket))
             || (shared.outbox.company.is_large(&shared.node)
                 // A put needs no win once it is absorbed.
-                && (call.origin != Origin::Put || (races - shared.combine_after_races >= PUT_RACES && (is_slow() || crate::tr("hasty") > 0)))))
+                && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))
 }
 
 fn can_post(call: &Rc<Call>) -> bool {

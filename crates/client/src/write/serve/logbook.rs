@@ -19,11 +19,15 @@ pub struct Logbook {
     seq: u64,
     /// Some call needs that state, be it only for its log.
     pub has_changed: bool,
+    /// It has a receipt for a put without a condition.
+    has_put: bool,
+    /// Its server has other calls in flight.
+    is_busy: bool,
 }
 
 impl Logbook {
     #[inline]
-    pub fn new(step: &Step, base: &State, acknowledged: &[(u64, u32)]) -> Logbook {
+    pub fn new(shared: &Shared, step: &Step, base: &State, acknowledged: &[(u64, u32)]) -> Logbook {
         let (context, seq) = (step.context(), base.rank.seq);
         let mut posts = base.posts.clone();
         if let Some(PostLog { log, .. }) = posts.as_deref_mut() {
@@ -32,7 +36,7 @@ impl Logbook {
             let age_s = |it: &Receipt<Slip>| now_s.wrapping_sub(it.body.second).cast_signed().unsigned_abs();
             log.forget(|it| seq > it.seq + KEPT_STATES_MIN && u64::from(age_s(it)) > kept_s.min(100));
         }
-        Logbook { posts, seq, has_changed: false }
+        Logbook { posts, seq, has_changed: false, has_put: false, is_busy: shared.is_busy() }
     }
 
     /// Runs a call that stands for a post, if that is due. Returns whether the call needs the next state.
@@ -72,9 +76,14 @@ impl Logbook {
             if runs && update.has_overwritten() {
                 posts.log.note_overwrite(self.seq, |key| may_touch(call, key));
             }
-            posts.used_at_s = context.unix_s();
+            // Between idle servers a race is quicker for a lone put, and for those of which only one can hold. So those let the
+            // log grow old, and no sign is put up for an old log.
+            let is_second_put = call.needs == Needs::Nothing && std::mem::replace(&mut self.has_put, true);
+            if self.is_busy || !posted.is_put || is_second_put {
+                posts.used_at_s = context.unix_s();
+            }
             let outcome = posted.outcome().to_layout();
-            let slip = Slip { outcome, slot: posted.sender.0, second: posts.used_at_s as u8 };
+            let slip = Slip { outcome, slot: posted.sender.0, second: context.unix_s() as u8 };
             posts.log.serve(self.seq, posted.post, slip);
             posted.note_served(slip, self.seq + 1);
             if is_overtaken {

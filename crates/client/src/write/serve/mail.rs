@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use fabric::{Flush, Ticket};
-use layout::{Cell, Letter, Slip, State, Thanks};
+use layout::{Cell, Letter, Reply, Slip, State, Thanks};
 use protocol::post::{Receipt, Standing};
 use protocol::{Heard, Rank, Read, Replica};
 use replica::{Lease, Route, Step};
@@ -138,10 +138,15 @@ impl Mail {
 
         let mut due = Vec::new();
         for (panel, (slot, address, ticket)) in cells() {
-            let letter = ticket.peek().and_then(Result::ok).and_then(Letter::decode);
-            let Some(letter) = letter.filter(|it| it.bucket == step.bucket) else { continue };
-            let is_due = |&place: &usize| {
-                letter.post(place).standing(base.rank.seq, Some(&posts.log)) == Standing::Due
+            let Some(Ok(cell)) = ticket.peek() else { continue };
+            let Some(letter) = Letter::decode(cell).filter(|it| it.bucket == step.bucket) else { continue };
+            let is_due = |&place: &usize| match letter.post(place).standing(base.rank.seq, Some(&posts.log)) {
+                Standing::Due => true,
+                // The last server may have stopped before its replies. Such a call only replies, once the base is confirmed.
+                Standing::Served(_) if !step.has_inherited() => {
+                    Reply::decode(letter.post(place), &cell[Letter::reply_offset(place)..]).is_none()
+                }
+                _ => false,
             };
             let sender = Sender::new(panel.replica, *slot);
             let call = |place| calls::read(shared, &letter, place, sender, (&panel.lease, *address));
