@@ -10,6 +10,8 @@ use replica::Context;
 const LEFT_ROUND_TRIPS: u32 = 1;
 /// A bucket that is being served gets a new state this often, and an heir makes its first within as many.
 const STILL_ROUND_TRIPS: u32 = 6;
+/// The same while a replica is out. Each state must then be checked and chosen, and an heir may have to change the view.
+const STILL_ROUND_TRIPS_IN_PAIR: u32 = 14;
 
 /// What one look at the box of a letter has shown.
 pub struct Sight {
@@ -18,6 +20,8 @@ pub struct Sight {
     pub is_up: bool,
     /// The sign, if some poster has won a bid for it.
     pub bequeathed: Option<Sign>,
+    /// The poster does without one of the bucket's replicas, and so most likely does its server.
+    pub lacks_replica: bool,
     pub asked_at: Time,
     pub heard_at: Time,
 }
@@ -38,7 +42,7 @@ impl Vigil {
 
     /// Whether some poster should make the next state.
     pub fn is_deserted(&mut self, context: &Context, sight: Sight) -> bool {
-        let Sight { head, is_up, bequeathed, asked_at, heard_at } = sight;
+        let Sight { head, is_up, bequeathed, lacks_replica, asked_at, heard_at } = sight;
         let has_moved = self.head.replace(head).is_some_and(|last| last != head);
         let has_heir =
             std::mem::replace(&mut self.bequeathed, bequeathed) != bequeathed && bequeathed.is_some();
@@ -53,9 +57,9 @@ impl Vigil {
         let since = |time: Time| -> Duration { asked_at.saturating_sub(time) };
         let is_left =
             bequeathed.is_none() && since(self.up_at.max(self.moved_at)) >= round_trip * LEFT_ROUND_TRIPS;
+        let still = if lacks_replica { STILL_ROUND_TRIPS_IN_PAIR } else { STILL_ROUND_TRIPS };
         // Its server also needs time to compute.
-        let is_still =
-            since(self.moved_at) > (round_trip * STILL_ROUND_TRIPS).max(context.timing.suspect_after);
+        let is_still = since(self.moved_at) > (round_trip * still).max(context.timing.suspect_after);
         (is_left && !is_up) || is_still
     }
 }

@@ -7,7 +7,8 @@
 //! batch 3                                                                      swap    copy    copy
 //! ```
 //!
-//! A batch swaps only once the batch before it has made its copies, which must go in order. Why all this is
+//! A batch swaps only once the batch before it has made its copies, which must go in order. Beside a dead box it does not wait
+//! until that state is secured, which takes longer than all the rest. Why all this is
 //! safe is in [`replica::Legacy`]'s file.
 //!
 //! A chain would never leave a rival the two round trips that it needs. So it stops once a rival claims the bucket.
@@ -71,15 +72,14 @@ impl Link {
 
     pub fn hand_over(&mut self, step: &Step) -> Box<Handover> {
         let (after, copied) = oneshot::channel();
-        // Beside a dead box the step has made its only copy, and will take far longer to secure it.
-        self.after = step.has_copies_to_make().then_some(after);
+        self.after = Some(after);
         Box::new(Handover { legacy: step.legacy(), copied, round: self.round.take() })
     }
 
     /// Lets the next batch make its copies. So does dropping the link, but that batch must then look for itself.
     #[inline]
-    pub fn end(self, step: &Step) {
-        if let Some(after) = self.after {
+    pub fn end(&mut self, step: &Step) {
+        if let Some(after) = self.after.take() {
             let _ = after.send(step.legacy());
         }
     }

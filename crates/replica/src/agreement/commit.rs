@@ -108,14 +108,6 @@ pub async fn commit(
     Ok(())
 }
 
-impl Step {
-    /// Whether a replica that the step uses is not known to have its latest state.
-    pub fn has_copies_to_make(&self) -> bool {
-        let holders = self.judge(|heard| heard.holding(|vote| Some(vote.rank) == heard.top()));
-        !holders.includes(self.usable())
-    }
-}
-
 /// Whether a copy has failed on a box that is neither out nor full: the node has no segment at hand there yet.
 fn awaits_segment(copied: &Result<(), Fault>) -> bool {
     matches!(copied, Err(fault @ Fault::NoSpace { .. }) if !fault.is_drought())

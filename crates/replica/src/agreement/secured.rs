@@ -13,11 +13,12 @@ use crate::node::Era;
 use crate::signal::Signal;
 use crate::step::{Fault, Step};
 
-/// [Commits](commit::commit) a state. `acknowledge` runs as soon as it is also [`secure()`].
+/// [Commits](commit::commit) a state. `copied` runs once no copy is left to make, and `acknowledge` as soon as the state is
+/// also [`secure()`].
 pub async fn commit_securely(
     step: &Step,
     state: &State,
-    taken: impl FnOnce(),
+    (taken, copied): (impl FnOnce(), impl FnOnce()),
     acknowledge: impl Fn(),
 ) -> Result<(), Fault> {
     let (is_due, goes_on) = (Cell::new(false), Signal::default());
@@ -32,6 +33,7 @@ pub async fn commit_securely(
     };
     let copy = async {
         let outcome = commit::commit(step, state, taken, committed).await;
+        copied();
         goes_on.raise();
         outcome
     };

@@ -368,7 +368,7 @@ pub async fn advance(
     if !proposal.outcome(step).await? {
         return Err(Fault::Raced);
     }
-    Box::pin(commit_securely(step, &proposal.state, || (), || ())).await?;
+    Box::pin(commit_securely(step, &proposal.state, (|| (), || ()), || ())).await?;
     Ok(proposal.state)
 }
 

@@ -68,16 +68,16 @@ impl Won {
         &self.0.state
     }
 
-    /// Two things need not wait for the last copy, and so happen while this goes on: `may_be_built_on` runs once the
-    /// next state may be made from this one, and `acknowledge` once the calls may be answered.
+    /// Three things need not wait for its end, and so happen while this goes on. `may_be_built_on` runs once the next state may
+    /// be made from this one, and `copied` once that may be copied too. `acknowledge` runs once the calls may be answered.
     #[inline]
     pub async fn commit(
         self,
         step: &Step,
-        may_be_built_on: impl FnOnce(),
+        (may_be_built_on, copied): (impl FnOnce(), impl FnOnce()),
         acknowledge: impl Fn(),
     ) -> Result<Committed, InDoubt> {
-        match commit_securely(step, &self.0.state, may_be_built_on, acknowledge).await {
+        match commit_securely(step, &self.0.state, (may_be_built_on, copied), acknowledge).await {
             Ok(()) => Ok(Committed(self.0.state.rank)),
             Err(_) => Err(InDoubt::new(step, self.0)),
         }

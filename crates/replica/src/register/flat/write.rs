@@ -34,8 +34,9 @@ pub struct FlatWrite<'f, 'a> {
     flat: &'f mut Flat<'a>,
     /// `None` if the base has a successor already, so that it can only be answered from.
     next: Option<Rank>,
-    /// It has only two replicas, and the base's view is over or has lost its primary. That is for a step.
-    pub needs_new_view: bool,
+    /// It has only two replicas, and no later look would let it race: the base's view is over or has lost its primary, or the third
+    /// is being rebuilt.
+    pub needs_step: bool,
     /// The primary and its followers, in the order of the swaps.
     order: [Replica; 3],
     holder: Replica,
@@ -84,7 +85,8 @@ impl<'a> Flat<'a> {
             None => (heard.followed(floor)?, heard.at_rest()),
             Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.notes.promised())),
         };
-        let needs_new_view = self.pair.is_some() && heard.under_way_in_pair().is_none();
+        let needs_step =
+            self.pair.is_some() && (heard.under_way_in_pair().is_none() || self.group.is_moving());
         self.rest_on(&heard, base, holder);
         let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[holder as usize]);
@@ -92,7 +94,7 @@ impl<'a> Flat<'a> {
         Some(FlatWrite {
             flat: self,
             next,
-            needs_new_view,
+            needs_step,
             order,
             holder,
             summary,
@@ -150,16 +152,12 @@ impl<'a> FlatWrite<'_, 'a> {
         self.next
     }
 
-    /// Those whose records are needed before the race: the holder's, and the primary's for its swap. A new view swaps both
-    /// replicas of a pair.
+    /// Those whose records are needed before the race: the holder's, and the primary's for its swap. A step needs both of
+    /// a pair.
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
         let swapped = self.flat.first_from(self.order[0]);
-        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || self.needs_new_view {
-            2
-        } else {
-            1
-        })
+        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || self.needs_step { 2 } else { 1 })
     }
 
     /// The replica whose record is believed.

@@ -200,7 +200,7 @@ fn play_namesakes(sleeps_after_swap: bool, also: fn(&mut Recipe), meanwhile: fn(
                     let state = plan.next_state(step, base);
                     let prepared = register::prepare(step, plan, state, layout::Tier::Put).await?;
                     if let register::Outcome::Won(won) = register::propose(step, prepared).await {
-                        let _ = won.commit(step, || (), || acknowledged.update(|it| it + 1)).await;
+                        let _ = won.commit(step, (|| (), || ()), || acknowledged.update(|it| it + 1)).await;
                     }
                     Ok(())
                 };

@@ -10,9 +10,9 @@ impl FlatWrite<'_, '_> {
         self.holder != self.order[2]
     }
 
-    /// For a write that [needs a new view](FlatWrite::needs_new_view), and has changed no note: all that a step needs to begin
-    /// that view at once. The write must not be used afterwards.
-    pub async fn legacy_for_new_view(&mut self) -> Option<Legacy> {
+    /// For a write that [needs a step](FlatWrite::needs_step), and has changed no note: all that the step needs to
+    /// go on at once. The write must not be used afterwards.
+    pub async fn legacy_for_step(&mut self) -> Option<Legacy> {
         self.ask_base(false);
         for replica in self.sources() {
             self.hear_record(replica).await?;
