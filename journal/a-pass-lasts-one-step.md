@@ -28,7 +28,7 @@ Three more rules were needed, and the first draft had none of them:
 The usual get no longer does without a replica. It leaves that to a step.
 
 A step without a replica now reads about twice as much as one with three. On an overloaded thread every box looks late, the latest was left out, and the extra work kept the thread overloaded: in the simulator a gateway fell from 1,850 pipelines a second to 781.
-Two changes followed. A node runs one check of a box at a time, for which steps gather. And a step uses all three while all are late and none is twice as late as another.
+Two changes followed. A node runs one check of a box at a time, for which steps gather (they now [overlap a little](calls-beside-a-dead-box.md)). And a step uses all three while all are late and none is twice as late as another.
 
 ## What is left
 

@@ -61,7 +61,7 @@ Each route lost one box in its 14th second, with 64 calls in flight. The mender 
 | recorded calls: done, refused, unknown | 27,856, 13, 3 | 39,289, 55, 2 |
 
 Both histories kept every promise that `ppool-torture judge` checks, with a last reading of every key. Each rebuild ended only after the load had, so it was not timed at the peak throughout.
-The library's failures are those of the first section, and the loss does not show among them. Those of cluster clients began with the loss, and did not end with it.
+The library's failures are those of the first section, and the loss does not show among them. Those of cluster clients began with the loss, and did not end with it. They were [traced later](bugs/a-cluster-halves-beside-a-dead-box.md).
 
 ## 4. Gets that share their steps
 

@@ -73,7 +73,7 @@ The witness's two threads were up to 98% busy, on four cores that it shares with
 
 What is left, in the order of its likely gain:
 
-- A mark that a state has reached all three replicas. Then no get would secure a state from before the fault.
+- A mark that a state has reached all three replicas. Then no get would secure a state from before the fault. That [has since been built](calls-beside-a-dead-box.md).
 - Tallies, which secure in one round trip instead of four, and race for no word.
 - A view change without a step. It was not built, for a promise's swap can show damage that only a step judges.
 
