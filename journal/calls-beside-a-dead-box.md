@@ -46,10 +46,27 @@ One build with switches, the library, 32 servers, links of 50 MB/s, single runs.
 
 So attestations are the only change that these runs show by itself. The others are known by their round trips in the first table.
 
-**A rebuild was worse than the loss.** With 64 servers and 128 in flight, a paused box left 0.84 and no failed call, but once the mender rebuilt it 450 and 130 calls failed, most of them posts that ended unknown.
+**A rebuild was worse than the loss.** With 64 servers and 128 in flight, a paused box left 0.84 and no failed call that began after it, but once the mender rebuilt it 450 and 130 calls failed, most of them posts that ended unknown.
 The fourth change did not hold while a replica was moving in, and posters robbed the server that was so slow. With that mended, and the sixth, 7 and 53 failed. They were not timed apart.
 
-RESULTS
+## Where it stands
+
+64 servers with 128 calls in flight each, and twelve gateways of one thread, whose cores were three quarters busy. Single runs, with the gateways' [overlapping turns](../crates/gateway/src/connection/overlap.rs) and the other work on hot keys.
+The aim was 0.8, with no failed call. Failures include calls that were sent just before the fault.
+
+| route | boxes | fault | thousands a second | share | failed |
+|---|---|---|---|---|---|
+| cluster, at ff6abfae | 12 | paused | 21.3, then 13.4 | 0.63 | 0 |
+| cluster | 12 | paused | 37.3, then 24.2 | **0.65** | 0 |
+| cluster | 12 | killed, and rebuilt from the third second | 42.5, then 26.5 | **0.62** | 0 |
+| cluster | 24 | paused | 27.9, then 24.5 | 0.88 | 0 |
+| cluster | 24 | killed and rebuilt | 29.1, then 21.5 | **0.74** | 0 |
+| library | 12 | paused | 64.4, then 53.8 | 0.84 | **6** |
+| library | 12 | killed and rebuilt, twice | 69.7, then 54.5; 73.0, then 52.2 | **0.78, 0.72** | **8, 61** |
+| library | 24 | paused and rebuilt | 65.2, then 46.3 | **0.71** | **265** |
+
+**So the aim is met only for cluster clients on 24 boxes, before the rebuild.** Cluster clients keep the same share of 12 boxes as before, of a rate that is nearly twice as high.
+The library's failures are writes of the hottest keys, whose posts are not settled in two seconds.
 
 ## Wrong guesses
 
