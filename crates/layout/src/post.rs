@@ -20,8 +20,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use protocol::give_up::Counter;
-use protocol::post::{Log, Post, Receipt};
+use protocol::post::{Counter, Log, Post, Receipt};
 
 use crate::bits::{checksum, checksum_words, words};
 use crate::geometry::{Bucket, Geometry};

@@ -15,19 +15,10 @@
 
 use crate::Rank;
 use crate::guard::lets_read;
-use crate::post::{Log, Post};
+use crate::post::{Counter, Log, Post};
 
 /// A log has no more. For any other key, an overwrite of its neighbour counts.
 const COUNTERS_MAX: usize = 16;
-
-/// A key whose posts are declined only for overwrites of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Counter {
-    /// Its fingerprint.
-    pub key: u64,
-    /// No state after this seq has overwritten it.
-    pub overwritten: u64,
-}
 
 /// Whether nothing that was given up before a call began can land on its `keys`, in the committed state with this `rank` and
 /// `log`. No state above the call's `ceiling` was committed when it began.

@@ -11,8 +11,6 @@
 //! A state without a log tells nothing, and the next applies no post. So any writer may drop the log, at the price of
 //! outcomes that are unknown. The author believes only a committed state, or a server that has seen one.
 
-use crate::give_up::Counter;
-
 /// How many states may apply a post. Fewer would have posts come too late, and more would keep receipts for longer.
 pub const WINDOW: u64 = 8;
 
@@ -38,6 +36,15 @@ pub struct Receipt<T> {
     pub seq: u64,
     /// What the author is told.
     pub body: T,
+}
+
+/// A key whose posts are declined only for overwrites of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Counter {
+    /// Its fingerprint.
+    pub key: u64,
+    /// No state after this seq has overwritten it.
+    pub overwritten: u64,
 }
 
 /// The last receipt of each pen, the oldest first.

@@ -7,8 +7,7 @@ use layout::{
 };
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use protocol::give_up::Counter;
-use protocol::post::{Log, Receipt};
+use protocol::post::{Counter, Log, Receipt};
 use protocol::{Generation, Mark, Rank, Replica, View, Vote};
 
 pub const GEOMETRY: Geometry = Geometry {

@@ -9,6 +9,9 @@ use layout::{BoxId, Bucket, Cell, Letter, PostOffice, Scratch, Thanks};
 use protocol::Replica;
 use replica::{Lease, Signal};
 
+/// The numbers above this are for letters that are in line by then.
+const NUMBERS_MAX: u32 = u32::MAX / 2;
+
 #[derive(Default)]
 pub struct Lanes(RefCell<BTreeMap<BoxId, Rc<Lane>>>);
 
@@ -19,8 +22,29 @@ struct Lane {
     last_number: std::cell::Cell<u32>,
     /// The oldest first.
     open: RefCell<Vec<Open>>,
-    /// A letter has ended.
+    /// The flag that each letter wants which waits for its place, the oldest first.
+    line: RefCell<Vec<Rc<u64>>>,
+    /// A letter has ended, or has left the line.
     freed: Signal,
+}
+
+/// A letter's place in its lane's line.
+struct InLine(Rc<Lane>, Rc<u64>);
+
+impl InLine {
+    /// Whether the letter's flag is free, and it would take nothing that an older one waits for.
+    fn is_next(&self) -> bool {
+        let (line, open) = (self.0.line.borrow(), self.0.open.borrow());
+        let is_free = |flag: u64| open.iter().all(|it| it.flag != flag);
+        line.iter().find(|flag| is_free(***flag)).is_some_and(|first| Rc::ptr_eq(first, &self.1))
+    }
+}
+
+impl Drop for InLine {
+    fn drop(&mut self) {
+        self.0.line.borrow_mut().retain(|flag| !Rc::ptr_eq(flag, &self.1));
+        self.0.freed.raise();
+    }
 }
 
 struct Open {
@@ -75,7 +99,7 @@ pub fn letter_bytes(lease: &Lease) -> usize {
 }
 
 impl Lanes {
-    /// Waits until the lane has such room, and none of its other letters is on the bucket's board.
+    /// Waits until the lane has such room, and none of its other letters is on the bucket's board. Letters take turns.
     pub async fn reserve(
         &self,
         host: &dyn Host,
@@ -85,11 +109,14 @@ impl Lanes {
     ) -> Envelope {
         let office = office(lease);
         let flag = office.board(bucket).start + u64::from(lease.pass.slot);
+        let lane = self.of(host, lease);
+        let in_line = InLine(lane.clone(), Rc::new(flag));
+        lane.line.borrow_mut().push(in_line.1.clone());
         loop {
-            let lane = self.of(host, lease);
-            let is_free =
-                |&cell: &Cell| lane.open.borrow().iter().all(|it| it.flag != flag && !it.cell.overlaps(cell));
-            if let Some(cell) = office.cells_for(bytes).find(is_free) {
+            let is_free = |&cell: &Cell| lane.open.borrow().iter().all(|it| !it.cell.overlaps(cell));
+            if in_line.is_next()
+                && let Some(cell) = office.cells_for(bytes).find(is_free)
+            {
                 let number = lane.last_number.get() + 1;
                 lane.last_number.set(number);
                 lane.open.borrow_mut().push(Open { number, cell, flag });
@@ -102,7 +129,7 @@ impl Lanes {
     fn of(&self, host: &dyn Host, lease: &Rc<Lease>) -> Rc<Lane> {
         let mut lanes = self.0.borrow_mut();
         let is_usable =
-            |it: &&Rc<Lane>| it.lease.as_ptr() == Rc::as_ptr(lease) && it.last_number.get() < u32::MAX;
+            |it: &&Rc<Lane>| it.lease.as_ptr() == Rc::as_ptr(lease) && it.last_number.get() < NUMBERS_MAX;
         let lane = lanes.get(&lease.box_id).filter(is_usable).cloned().unwrap_or_else(|| {
             let pen = (host.random() ^ lease.pass.key.rotate_left(32)) & !(Letter::ORDERS_MAX as u64 - 1);
             Rc::new(Lane {
@@ -110,6 +137,7 @@ impl Lanes {
                 pen,
                 last_number: 0.into(),
                 open: RefCell::default(),
+                line: RefCell::default(),
                 freed: Signal::default(),
             })
         });
