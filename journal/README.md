@@ -98,6 +98,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [What pairs and posts cost a healthy pool](what-pairs-and-posts-cost.md)
 - [Gets through a gateway](gets-through-a-gateway.md)
 - [What bounds a gateway](what-bounds-a-gateway.md)
+- [Turns that overlap](turns-that-overlap.md)
 - [Which commands are furthest from Valkey](families-of-commands.md)
 - [Reading values in the server's own rack](reading-by-rack.md)
 - [A pool on a disk](disk.md)
