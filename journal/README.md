@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Tags of any size](large-tags.md)
 - [Taking turns at a hot bucket](taking-turns.md)
 - [Posts: one server makes a contended bucket's writes](posts.md)
+- [Writes of hot keys: keeping a crowd from racing](writes-of-hot-keys.md)
 - [A pipeline's writes commit together](writes-that-commit-together.md)
 
 ## Collections and messages

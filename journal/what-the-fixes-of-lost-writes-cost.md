@@ -3,8 +3,10 @@
 The library, GET, SET and TLS show no loss. Three things are slower:
 
 - **Pipelined one-key scripts under `--gateway-order key`:** 35 times on one connection, and 2.6 times on fifty.
-- **A hot counter beside another gateway's SETs of its tag:** five times.
+- **A hot counter beside another gateway's SETs of its tag:** five times. That has [since been fixed](bugs/a-neighbour-declines-a-counters-posts.md).
 - **Writes that change nothing,** which were reads: 16 to 37%, and three times in pipelines. Fifty connections' DELs of one absent key lose nothing.
+
+A later measurement found a fourth: 2 to 32 servers of the library that only put one key had [half of the rate](writes-of-hot-keys.md#what-stands-in-the-way).
 
 ## Method
 
