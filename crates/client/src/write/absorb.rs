@@ -48,6 +48,11 @@ impl Overtaking {
         self.place(bucket).1 > 0
     }
 
+    /// Whether nearly all batches have been, so that there are several other servers at it.
+    pub fn is_crowded(&self, bucket: Bucket) -> bool {
+        self.place(bucket).1 == SCORE_MAX
+    }
+
     fn note_absorbed(&self, bucket: Bucket) {
         let (place, points) = self.place(bucket);
         place.set(Score { bucket, points: SCORE_MAX.min(points + 1), was_absorbed: true });
