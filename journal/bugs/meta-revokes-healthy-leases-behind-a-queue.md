@@ -30,4 +30,4 @@ Each look of a grace also read the whole table of leases, 40 KB, up to 40 times 
 
 **What is left.** With links of 1.2 MB/s and 2,048 calls in flight, round trips pass a quarter of a second. Boxes are then still suspected, and gets fail at their deadlines. An export at such a peak still revokes healthy leases.
 
-**Test.** `a_queue_costs_no_server_its_lease_and_no_box_its_keys`.
+**Test.** `a_queue_costs_no_server_its_lease`.
