@@ -41,7 +41,24 @@ the applications and the boxes) or cheaper exchanges (RDMA) help there.
 load one refill took longer than that, so writers starved and were told that a pool with 90% free was full. A refill
 now lasts at least 16 round trips: on three boxes, 264,000 a second became 368,000, and the write p99 fell from 365 to 55 ms.
 
-## Suspicion did not need a new rule
+## A gateway that keeps few boxes busy
+
+A cluster's gateway has the keys of about three boxes. Once [its turns overlapped](turns-that-overlap.md), a window of one frame made each of its steps take two round trips.
+The two networks disagree on the cure. The first column has 12 gateways on one busy machine, with round trips of 20 ms, where a packet costs little. The others have [24 on separate machines](the-sale-at-full-size.md), whose tunnels pay for each packet. All are single runs.
+
+| thousands a second (failed calls; frames a call) | one machine | 64 in flight | 256 |
+|---|---|---|---|
+| a window of one frame | 24.6 | 187 (14,098; 0.38) | 306 (36,903; 0.17) |
+| no window | 35.9 | 151 (19,242; 1.97) | 296 (82,290; 1.32) |
+| at each tick, a frame with 512 bytes of verbs passes the window (commit f0d14893) | 30.4 | | |
+| one with 128 bytes | 32.3 | | |
+
+**Chosen: a frame every 2 ms,** whatever is in flight. That is a tenth of the long round trip, and about as many frames as the window sent on separate machines. Only a *narrow* server does so: one whose bytes go to five boxes or fewer.
+The library's servers keep their window. In the simulated sale on full links, a window of three cost them 5% of their calls and 9% more bytes, since fewer gets share a read.
+
+A wrong guess: that the window was what held gateways back before their turns overlapped. Without it they then did 17.7 thousand, and with it 18.6.
+
+## When a box is suspect
 
 Servers suspect a box that is silent for four slow round trips of the median box. On 24 machines that flapped, and 5% of
 writes changed their bucket's view. Allowing each box its own pace (eca12d8) halved this, but let a box with 50 ms of added
@@ -57,3 +74,7 @@ delay into the p99, and was reverted. Three more rules were built (1596db5) and 
 The guess was that suspicion ended too readily. But a view changes for every write while its arbiter is suspect, so
 probation only adds to them. The flapping had already gone. The likely cause is that links had stopped using BBR, whose
 pacing had made healthy pairs of machines differ; that was not tested by itself.
+
+It came back on machines whose hosts stole half of some boxes' time. Those took 30 to 45 ms for a round trip where most took 9, and 400 servers suspected a box 1,900 times a second with no fault.
+So where round trips take 1.5 ms or more, a box is now judged by its own pace after all, but by no more than four times the median's. One that is 16 times as slow as most is still done without, and nothing changes on a quick network.
+Slow partners now excuse a box for 500 ms, and not 250. In a simulated sale of 400 servers that took the suspicions from 1,700 to 717, and spared no failed call.

@@ -22,7 +22,7 @@ Each row adds one change to the row before. Times are a command's means inside t
 | several frames in flight on a link, spaced an eighth of a round trip apart | 35.9, 33.0 | 23 | 74 | 85 |
 | **a fold's SETs are one put** | 37.0, 38.1 | 23 | 74 | 84 |
 | **a batch's puts run last** | 45.1, 45.9 | 19 | 66 | 59 |
-| no window at all in place of the spacing, as a home has now | **46.8, 47.2** | 19 | 62 | 53 |
+| no window at all in place of the spacing. A home now sends [every 2 ms](scale-window.md#a-gateway-that-keeps-few-boxes-busy) | **46.8, 47.2** | 19 | 62 | 53 |
 | *spaced a sixteenth apart* | 47.0, 49.3 | 18 | 64 | 53 |
 | *spaced a quarter apart* | 43.5, 43.8 | 19 | 69 | 57 |
 | *spaced an eighth apart, and puts last, but folds as updates* | 36.0, 38.2 | 24 | 73 | 90 |

@@ -7,7 +7,7 @@
 **Cause.** A step may last 32 round trips, and meta gave every step one second. From a round trip of about 30 ms on, a healthy server could miss that. An era holds all of a server's leases, so it then lost them on all boxes.
 Each write in flight was in doubt, each doubt took more steps, and the queue grew.
 
-**The wrong guess** was that the queue itself made a box suspect. Three rules against that were tried, and none is kept. The runs are single ones of the simulator: 64 servers with 128 calls in flight, 12 boxes, 20 ms and links of 5 MB/s, for 4 s.
+**The wrong guess** was that the queue itself made a box suspect. Three rules against that gained nothing here, though [two were kept for other networks](../scale-window.md#when-a-box-is-suspect). The runs are single ones of the simulator: 64 servers with 128 calls in flight, 12 boxes, 20 ms and links of 5 MB/s, for 4 s.
 The first pair had a draft of the cures for gets and posts, and the rest a later one.
 
 | | failed calls | suspicions | view changes | leases lost | calls a second |
@@ -21,7 +21,7 @@ The first pair had a draft of the cures for gets and posts, and the rest a later
 
 To judge a box by its partners' present silence, and not by their past round trips, changed nothing in one such pool. In another, with links of 1.2 MB/s, it spared a fifth of the failed calls and none of the suspicions.
 
-**Fix.** Grace measures its own round trips. From 16 ms on, where steps begin to stretch, its patience grows with them, up to four times. Patience decides no answer, only who must claim a lease again.
+**Fix.** Grace measures its own round trips. From 8 ms on its patience grows with them, up to four times. With 16 ms, 400 servers still lost 661 leases on boxes that had no queue, for a quick call and its step share one era. Patience decides no answer, only who must claim a lease again.
 An export's cut and a claim on a full table keep the fixed second, for their callers cannot wait.
 
 Each look of a grace also read the whole table of leases, 40 KB, up to 40 times a second. After the first it now reads only the slots that are late.
