@@ -25,6 +25,10 @@ use crate::node::outlook::Outlook;
 const REFILL_PERIOD: Duration = Duration::from_millis(8);
 /// And at least this many round trips: a refill takes two or three, and what is left must outlast it.
 const REFILL_ROUND_TRIPS: u32 = 16;
+/// A lease's stock is at most one of so many shares of its box.
+const SCARCE_SHARES: u64 = 1024;
+/// The same while the box has room to spare. A busy server far from a small box would use less up before its refill has come.
+const AMPLE_SHARES: u64 = 128;
 const TAKEN_AT_ONCE_MAX: usize = 32;
 /// All servers think the same offer best, and only one gets it. After losing this often, any that is enough will do.
 const RACES_FOR_THE_BEST: u32 = 1;
@@ -149,7 +153,10 @@ impl Lease {
             _ => heap.target_bytes,
         };
         let least = u64::from(self.plan.geometry.segment_bytes / 4);
-        heap.target_bytes = target.min(self.plan.capacity_bytes() / 1024).max(least);
+        let capacity_bytes = self.plan.capacity_bytes();
+        let is_ample = !heap.is_crowded && self.used_bytes.get() < capacity_bytes / 2;
+        let most = capacity_bytes / if is_ample { AMPLE_SHARES } else { SCARCE_SHARES };
+        heap.target_bytes = target.min(most).max(least);
         heap.largest_recent_bytes -= heap.largest_recent_bytes / 16;
         heap.refills += 1;
         (heap.target_bytes, heap.refills.saturating_sub(2))
