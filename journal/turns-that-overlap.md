@@ -42,7 +42,7 @@ That is 0.75 and 0.76 of the bare verbs, and no call failed in any of these runs
 | A loop of its own that begins folds only while all is usual (kept) | Anything else ends it, once its folds have ended. The connection's loop takes all of it for one turn, and is as it was. |
 
 Each fold has its own deadline and its own charges for memory. A thread now limits the folds that run, and not the commands that wait for an earlier reply.
-A connection that tracks keys, has subscribed or takes no replies keeps to one turn at a time. So does one whose client has closed, or whose last fold has failed.
+A connection that tracks keys, has subscribed or takes no replies keeps to one turn at a time, as do [Ruby's clients](bugs/a-read-beside-a-write-outlasts-its-client.md). So does one whose client has closed, or whose last fold has failed.
 
 ## With 400 clients
 
@@ -57,6 +57,12 @@ Each has 64 calls in flight, on 4 gateways, with links of 100 MB/s. The bare ver
 A trace of the hottest bucket showed why calls failed. Most of its batches found no room, up to five times in a row, and each time began again with a look.
 A lease held at most a thousandth of its box, which was 244 KB here, and a gateway used that up before its refill had come.
 On a busy machine, boxes of four times the size gave 68.0 thousand and no failed call, against 46.4 with 758.
+A lease may now hold [eight times as much](bugs/a-busy-server-runs-out-of-room.md) of a box that has room to spare. This shape has not been run since.
+
+## What it costs
+
+On loopback, pipelined `GET`s under `--order key` took 8 to 21% more of the gateway's processor time, in two runs of two shapes on a busy machine. Each fold has its own books and its own future.
+A lone `GET` now has a small future, and after that the same runs gave from 26% less to 16% more. That machine was too noisy to tell more. Under the default order no difference showed.
 
 ## Tried in vain
 
@@ -69,5 +75,7 @@ The gateway of the hottest key takes 300 ms for a command, and the coldest 65. T
 
 - A hot bucket takes a batch at every fourth trip: a check of the clock, the swap and two copies. A batch is closed one trip before its base is committed. So a write waits for about seven trips, where a check that follows the last copy in its frame would allow four and a half.
 - A connection's `GET`s before a `SET` of the same key take a call of their own. To overlap the two, the library would have to keep two calls in order.
+
+On separate machines, a first run with only the overlap did a quarter of Valkey, and calls failed. Most of those were on one gateway, whose host took half of its time, and onto which the closed loop piled its calls ([the run](the-sale-at-full-size.md)).
 
 Under the default order nothing has changed but the folds. Neighbouring reads already run at once there, but those that come later wait for the turn's end. Scripts on different tags still [run one after another](what-the-fixes-of-lost-writes-cost.md).

@@ -263,11 +263,21 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     /// When the calls of a turn must end, which begins `now` and was `due_at` the latest. A box that fails must not keep the client
-    /// waiting until it sends all again.
-    pub fn calls_end_at(&self, now: Time, came_at: Time, due_at: Option<Time>) -> Option<Time> {
+    /// waiting until it sends all again. That goes too for a call that `may_be_beside_write`.
+    pub fn calls_end_at(
+        &self,
+        now: Time,
+        came_at: Time,
+        due_at: Option<Time>,
+        may_be_beside_write: impl FnOnce() -> bool,
+    ) -> Option<Time> {
         let has_written = self.may_pipeline_have_written();
         let Some((due_at, wait_max)) = due_at.zip(self.habits.reply_wait_max()) else {
-            return self.habits.call_time_max().filter(|_| has_written).map(|limit| now + limit);
+            return self
+                .habits
+                .call_time_max()
+                .filter(|_| has_written || may_be_beside_write())
+                .map(|limit| now + limit);
         };
         let ends_at = due_at + wait_max / LAST_CALL_SHARE;
         Some(if has_written { ends_at } else { ends_at.max(came_at + self.worker.timeout) })

@@ -38,6 +38,7 @@ use self::intake::{Intake, Replies, SOCKETS_BYTES_MAX, Taken};
 use self::output::{Output, WRITE_BYTES};
 use self::pause::REFILL_TIME;
 use self::plain::Lead;
+use crate::args::Order;
 use crate::cluster::Redirector;
 use crate::commands::Request;
 use crate::execute::pipeline::{Pipeline, TOO_FAR_AHEAD};
@@ -280,6 +281,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             self.now,
             self.waiting_since().unwrap_or(self.now),
             due_at,
+            || store.worker.shared.order == Order::Key && self.pipeline.will_write(),
         ));
     }
 

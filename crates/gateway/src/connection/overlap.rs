@@ -29,11 +29,13 @@ const WRITE_GAP: Duration = Duration::from_millis(1);
 struct Trouble {
     has_failed: bool,
     is_slow: bool,
+    /// One may last for longer than its client waits, now that the pipeline writes. So no write may run ahead of it.
+    may_outlast_client: bool,
 }
 
 impl Trouble {
     fn is_none(&self) -> bool {
-        !self.has_failed && !self.is_slow
+        !self.has_failed && !self.is_slow && !self.may_outlast_client
     }
 }
 
@@ -45,15 +47,18 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             (FuturesUnordered::new(), Trouble::default(), worker.busy.clone());
         let (began_at, mut is_alone) = (self.now, self.pipeline.has_one_command());
         self.pipeline.begin_folds(&self.session.store, 0, |fold| folds.push(fold.run()));
-        let mut goes_on = self.is_usual();
+        let is_one_turn = self.intake.habits.needs_reply_from_each_turn();
+        let (mut goes_on, mut calls_end_at) =
+            (!is_one_turn && self.is_usual(), self.session.store.calls_end_at());
         loop {
             let mut ended = self.await_news(folds.select_next_some(), goes_on).await;
             self.now = worker.now();
-            while let Some(fold) = ended {
-                self.end_fold(fold, &mut trouble);
+            while let Some(mut fold) = ended {
+                self.end_fold(&mut fold, &mut trouble);
                 ended = folds.next().now_or_never().flatten();
             }
-            let replies = if self.session.quitting { Vec::new() } else { self.pipeline.take_ready() };
+            let holds_replies = self.session.quitting || (is_one_turn && !folds.is_empty());
+            let replies = if holds_replies { Vec::new() } else { self.pipeline.take_ready() };
             if !replies.is_empty() {
                 let mut wait = self.session.store.caller.wait();
                 // For a client that has closed, one fold's progress must not hide the standstill of another.
@@ -68,11 +73,17 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
                 return self.end_turn(trouble.has_failed).await;
             }
             self.declare();
-            goes_on = trouble.is_none() && self.is_usual();
+            goes_on = !is_one_turn && trouble.is_none() && self.is_usual();
             if goes_on && self.takes_more() {
                 self.session.store.begin_turn(self.now, Duration::ZERO, None);
                 self.limit_turn();
-                self.pipeline.begin_folds(&self.session.store, folds.len(), |fold| folds.push(fold.run()));
+                let store = &self.session.store;
+                trouble.may_outlast_client =
+                    store.calls_until.get().is_some_and(|until| until < calls_end_at);
+                if trouble.is_none() {
+                    calls_end_at = calls_end_at.max(store.calls_end_at());
+                    self.pipeline.begin_folds(store, folds.len(), |fold| folds.push(fold.run()));
+                }
             }
             self.session.store.task.yield_if_due(self.now).await;
         }
@@ -113,7 +124,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         self.pipeline.overdue_since().is_none()
     }
 
-    fn end_fold(&mut self, fold: Fold, trouble: &mut Trouble) {
+    fn end_fold(&mut self, fold: &mut Fold, trouble: &mut Trouble) {
         let (store, has_failed) = (&self.session.store, fold.has_failed());
         let is_slow = fold.store.is_slow(self.now, Duration::ZERO);
         if is_slow {
@@ -130,7 +141,11 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     }
 
     /// Waits for the `next` fold to end, or until more may begin. It reads and writes meanwhile.
-    async fn await_news(&mut self, next: impl Future<Output = Fold>, goes_on: bool) -> Option<Fold> {
+    async fn await_news(
+        &mut self,
+        next: impl Future<Output = Box<Fold>>,
+        goes_on: bool,
+    ) -> Option<Box<Fold>> {
         let (worker, output) = (&self.session.store.worker, &mut self.output);
         let taken = Replies { written_bytes: output.written_bytes, are_waiting: false };
         let (is_pending, was_full) = (output.is_pending(), output.unsent_bytes() > UNSENT_BYTES_MAX);

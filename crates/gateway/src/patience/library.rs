@@ -147,6 +147,11 @@ impl Habits {
         self.silence_max().filter(|_| self.timeout <= REPLY_WAIT_MAX && !self.asks_for_patience)
     }
 
+    /// Whether it would give up if it had no reply through the end of one turn and all of the next.
+    pub fn needs_reply_from_each_turn(&self) -> bool {
+        self.library == Library::Ruby && self.call_time_max().is_some()
+    }
+
     /// Whether a lost connection can make it send a command again whose reply it has been sent.
     pub fn may_repeat_answered(&self) -> bool {
         !matches!(self.library, Library::Node | Library::Patient) && !self.is_celery

@@ -242,6 +242,11 @@ impl Store {
         self.declined_time.take();
     }
 
+    /// When a call that begins with this turn must have ended.
+    pub fn calls_end_at(&self) -> Time {
+        (self.turn_began_at.get() + self.worker.timeout).min(self.calls_until.get().unwrap_or(Time::MAX))
+    }
+
     /// Then a turn that has a reply begins no further call.
     pub fn is_turn_long(&self) -> bool {
         self.worker.recently() >= self.turn_began_at.get() + TURN_TIME_MAX

@@ -9,7 +9,7 @@ use gateway::Order;
 use super::backlogs::SOCKET_BYTES;
 use super::calm::{self, ONE_WAY};
 use super::{Client, Clocks, Scene, outage, run_seed};
-use crate::recipe::ms;
+use crate::recipe::{Recipe, ms};
 use crate::scenarios::on_seeds;
 
 const ROUND_TRIP: Duration = ONE_WAY.saturating_mul(2);
@@ -106,6 +106,78 @@ fn writes_that_have_waited_long_behind_failures_are_refused() {
         client.send(&"PING\r\nGET other\r\nINCR k\r\n".repeat(40)).await?;
         let last = scene.replies(&mut client, 120).await?.remove(119);
         last.contains("held up").then_some(()).ok_or(format!("the last write is answered {last}"))
+    });
+}
+
+/// Ruby's clients give each read of the socket a second, and then send all again.
+#[test]
+fn a_read_that_hangs_does_not_outlast_its_client_beside_a_write_that_is_applied() {
+    for (first, second) in
+        [("INCR near\r\nGET #\r\n", ""), ("GET #\r\nINCR near\r\n", ""), ("GET #\r\n", "INCR near\r\n")]
+    {
+        outage::play(async move |scene, _| {
+            let (world, mut client, far) = (&scene.pool.world, scene.dial_by_key().await?, scene.far_key());
+            let mut other = scene.connect_with(0, SOCKET_BYTES);
+            client.expect("CLIENT SETINFO LIB-NAME redis-rb => +OK").await?;
+            other.expect("SET near 0 => +OK").await?;
+            world.sleep(ms(1000)).await;
+            scene.cut_off_far_keys();
+            client.send(&first.replace('#', &far)).await?;
+            world.sleep(ms(20)).await;
+            client.send(second).await?;
+            world.sleep(ms(860)).await;
+            let is_applied = other.call("GET near").await? == "$1 1";
+            for _ in 0..2 {
+                if !client.has_reply_within(&scene, ms(1)).await {
+                    return (!is_applied)
+                        .then_some(())
+                        .ok_or(format!("{first:?} has written, and is still silent"));
+                }
+                client.whole_reply().await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// The second write of the first key waits for its tag, and that of the other key would begin just before the first fails.
+#[test]
+fn a_client_that_gives_each_reply_a_second_is_not_left_waiting_through_two_turns() {
+    for (delay_ms, gap_ms) in
+        [70, 100, 140].into_iter().flat_map(|delay_ms| [(delay_ms, 150), (delay_ms, 280)])
+    {
+        calm::play(async move |scene: Scene| {
+            let (world, mut client) = (&scene.pool.world, scene.dial_by_key().await?);
+            client.expect("CLIENT SETINFO LIB-NAME redis-rb => +OK").await?;
+            // With so many bytes, what follows may be the rest of a pipeline that has written.
+            client.expect(&format!("SET k {} => +OK", "0".repeat(7000))).await?;
+            scene.delay_frames(ms(delay_ms));
+            let (began_at, command) =
+                (world.now(), |number: usize| ["INCR a", "INCR a", "INCR b"][number].into());
+            let answered = scene.stream(&mut client, (3, ms(gap_ms)), command).await?;
+            let came_at = |number: usize| began_at + ms(gap_ms * number) + answered[number].1;
+            let silence = (came_at(1) - came_at(0)).max(came_at(2) - came_at(1));
+            (silence < ms(900)).then_some(()).ok_or(format!("it is silent for {silence:?}"))
+        });
+    }
+}
+
+/// It writes a thousandth of a box in less than a round trip.
+#[test]
+fn a_busy_gateway_does_not_wait_for_space_on_boxes_that_have_plenty() {
+    let adjust = |recipe: &mut Recipe| {
+        (recipe.region_bytes, recipe.geometry.segment_bytes) = (48 << 20, 32 << 10);
+        (recipe.meta, recipe.gateway_memory_bytes) = (meta::Config::default(), 256 << 20);
+        recipe.client.calls_max = client::Config::default().calls_max;
+    };
+    calm::play_with(adjust, async |scene: Scene| {
+        let (mut client, value) = (scene.dial_by_key().await?, "v".repeat(4000));
+        client.expect("CLIENT PATIENT ON => +OK").await?;
+        let write = |number| format!("SET seat{} {value}", number % 200);
+        let answered = scene.stream(&mut client, (3000, ROUND_TRIP / 10), write).await?;
+        assert!(answered.iter().all(|(reply, _)| reply == "+OK"));
+        let trips = median(&answered[2000..]).div_duration_f64(ROUND_TRIP);
+        (trips < 8.0).then_some(()).ok_or(format!("a write takes {trips:.1} round trips"))
     });
 }
 

@@ -26,8 +26,15 @@ pub struct Fold {
 }
 
 impl Fold {
-    pub async fn run(mut self) -> Fold {
-        self.replies = execute::folded(&self.store, &self.requests, self.store.turn_reply_bytes_max()).await;
+    /// Most folds are one GET. What the others need is boxed, for this future is copied several times.
+    pub async fn run(mut self: Box<Fold>) -> Box<Fold> {
+        let store = &self.store;
+        self.replies = match &self.requests[..] {
+            [get] if get.command.name == "get" => {
+                vec![Reply::of(store.find(&get.words[1]).await.map(|found| found.item().into()))]
+            }
+            requests => Box::pin(execute::folded(store, requests, store.turn_reply_bytes_max())).await,
+        };
         self
     }
 
@@ -57,12 +64,12 @@ impl HashSlots {
 impl Pipeline {
     /// Takes out all that may begin beside the `running` folds, as far as there is room. With none running, that is at least
     /// the first command.
-    pub fn begin_folds(&mut self, store: &Store, running: usize, mut begin: impl FnMut(Fold)) {
+    pub fn begin_folds(&mut self, store: &Store, running: usize, mut begin: impl FnMut(Box<Fold>)) {
         let (worker, free) = (&store.worker, self.free_places_by_tag());
         let free_calls = window_beside(&worker.busy)
             .saturating_sub(running)
             .max(THREAD_WINDOW.saturating_sub(Rc::strong_count(&worker.folds)));
-        let keys = free.iter().filter_map(|&place| self.waiting[place].only_key());
+        let keys = free.iter().map(|&place| self.waiting[place].only_key().expect("it has a key"));
         for (count, group) in execute::group_by_tag(keys).into_iter().take(free_calls).enumerate() {
             let store = store.for_fold();
             if running + count > 0 && store.account.take_spare_calls(1) == 0 {
@@ -70,14 +77,14 @@ impl Pipeline {
             }
             let places = || group.iter().map(|&at| free[at]);
             let requests = Vec::from_iter(places().map(|place| self.take_out(place)));
-            begin(Fold {
+            begin(Box::new(Fold {
                 store,
                 requests,
                 numbers: places().map(|place| self.finished_count.wrapping_add(place)).collect(),
                 replies: Vec::new(),
                 is_overdue: self.overdue_count > 0,
                 _counted: worker.folds.clone(),
-            });
+            }));
         }
     }
 
@@ -110,10 +117,10 @@ impl Pipeline {
     }
 
     /// Puts a fold's replies in their places, and the commands back that it has not come to.
-    pub fn end_fold(&mut self, fold: Fold) {
-        let left_over = fold.requests.into_iter().skip(fold.replies.len());
-        let outcomes = fold.replies.into_iter().map(Err).chain(left_over.map(Ok));
-        for (number, outcome) in fold.numbers.into_iter().zip(outcomes) {
+    pub fn end_fold(&mut self, fold: &mut Fold) {
+        let left_over = fold.requests.drain(fold.replies.len()..);
+        let outcomes = fold.replies.drain(..).map(Err).chain(left_over.map(Ok));
+        for (number, outcome) in fold.numbers.iter().zip(outcomes) {
             let (place, bytes) = (number.wrapping_sub(self.finished_count), bytes_of(&outcome));
             self.held_bytes =
                 self.held_bytes + bytes - std::mem::replace(&mut self.arrivals[place].bytes, bytes);
