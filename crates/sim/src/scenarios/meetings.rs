@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use client::{Error, Server};
 use futures::future::{join_all, try_join_all};
+use layout::Scratch;
 
 use super::hot::{play_with_servers, server_of};
 use super::*;
@@ -98,5 +99,36 @@ fn posts_wait_only_some_round_trips_for_a_server_that_has_stopped() {
             nodes.remove(index);
         }
         Ok(())
+    });
+}
+
+/// A server has one byte on a board, so its letters for the two exclude each other. Each bucket always has a next letter.
+#[test]
+fn two_hot_buckets_that_share_a_board_take_turns() {
+    play_with_servers(4, ROUND_TRIP, async |pool, nodes| {
+        let (world, office) = (&pool.world, Scratch::of(pool.network.boxes[0].greeting()).posts);
+        let bucket = |key: &String| server_of(&nodes[0]).node().map().locate(key.as_bytes()).0;
+        let keys = Vec::from_iter((0..2000).map(|it| format!("counter {it}")).map(|key| (bucket(&key), key)));
+        let first_box =
+            |bucket| box_of(pool, bucket, Replica::POSITIONS[bucket.index as usize % 3]);
+        let share = |one, other| {
+            one != other
+                && office.board(one) == office.board(other)
+                && first_box(one).address == first_box(other).address
+        };
+        let mut pairs = keys.iter().flat_map(|one| keys.iter().map(move |other| [one, other]));
+        let pair =
+            pairs.find(|[one, other]| share(one.0, other.0)).ok_or_else(|| not_set("no board is shared"))?;
+        let end = world.now() + ms(2500);
+        let caller = async |(node, (_, key)): (&Rc<Node>, &(_, String))| {
+            let add = async |server: &Server| {
+                world.sleep(world.dice.up_to(ROUND_TRIP * 4)).await;
+                server.increment(key.clone(), 1, 0..=i64::MAX).await.map(drop)
+            };
+            keep_calling(pool, node, add, (end, 300)).await
+        };
+        let callers =
+            nodes.iter().flat_map(|node| pair.into_iter().cycle().take(16).map(move |key| (node, key)));
+        try_join_all(callers.map(caller)).await.map(drop)
     });
 }
