@@ -215,7 +215,9 @@ impl Rivals {
             None => !call.origin.is_postable(),
         };
         let may_be_next = self.senior.is_none() && (self.own.is_some() || batch.iter().any(takes_turn));
-        may_be_next || !shared.outbox.company.is_large(&shared.node)
+        // One that only asks for its fate would have to wait until the others' posts had won a race.
+        let asks = |call: &Rc<Call>| call.posted.as_ref().is_some_and(|it| it.zeal.get() == Zeal::Asks);
+        may_be_next || !(batch.iter().any(asks) || shared.outbox.company.is_large(&shared.node))
     }
 
     /// Comes before the read of a base that may have a log. A server may have put up its sign since the look.
