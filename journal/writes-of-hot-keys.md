@@ -61,6 +61,8 @@ A poster first looks after three quarters of its least recent wait. No pause is 
 
 ## What stands in the way
 
+- **The simulator's sale still has a few failed writes,** where the real processes had none: 38 and 12 of about 180,000 calls, on two seeds. Its slowest 1% of deletes take 1.7 s. They were not traced.
+  To post a put at once when its server has a letter open, and not wait for it to be absorbed, gave 79 and 70.
 - **Links of 7 MB/s.** A round trip to the hottest box then takes 60 to 100 ms, so the deadline has some 25. A letter takes seven, and waits as long behind its server's last one. A put may first wait eight to be absorbed. About 700 writes still fail, a part of them unknown.
   It would take a second open letter for each server and bucket, or fewer calls in flight.
 - **Two to eight servers that only put** do 8 to 18 thousand a second, against 13 to 26 at 882a5aae. That came with [the later base for absorbing](superseding.md), which halved the rate. Only a state with a log can say that its put cannot be given up, for the summary has no bit left.
