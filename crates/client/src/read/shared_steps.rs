@@ -29,6 +29,8 @@ struct Crowd {
     has_first: bool,
     /// Those that wait for the next shared get, while there is a task to make it.
     waiting: Option<Vec<Waiter>>,
+    /// The latest of any that has waited.
+    last_deadline: Time,
 }
 
 struct Waiter {
@@ -66,24 +68,33 @@ impl SharedSteps {
         outcome
     }
 
-    /// The outcome of the next shared get of `key`, which some such `get` makes. `None` after half of the time that is left: a
-    /// step that has more time waits longer for a silent box, and the caller may do better by itself.
+    /// The outcome of the next shared get of `key`, which some such `get` makes.
+    ///
+    /// `None` if the caller had better go on by itself. It does for the last of its time, to learn why it fails. It does from
+    /// halfway beside a get with far more time, whose step waits longer for a silent box. If all did, a queue would free the crowd.
     pub async fn join(
         &self,
         host: &(dyn Host + 'static),
         (key, deadline): (&[u8], Time),
         get: impl AsyncFn(&[u8], Time) -> Outcome + 'static,
     ) -> Option<Outcome> {
-        let (outcome, told) = oneshot::channel();
+        let (outcome, mut told) = oneshot::channel();
         let has_task = self.change(key, |crowd| {
             let has_task = crowd.waiting.is_some();
+            crowd.last_deadline = crowd.last_deadline.max(deadline);
             crowd.waiting.get_or_insert_default().push(Waiter { deadline, outcome });
             has_task
         });
         if !has_task {
             host.spawn(Box::pin(self.clone().make_gets(Bytes::copy_from_slice(key), get)));
         }
-        host.timeout(deadline.saturating_sub(host.now()) / 2, told).await?.ok()
+        let time = deadline.saturating_sub(host.now());
+        if let Some(outcome) = host.timeout(time / 2, &mut told).await {
+            return outcome.ok();
+        }
+        let last_deadline = self.change(key, |crowd| crowd.last_deadline);
+        (last_deadline.saturating_sub(host.now()) <= time * 2).then_some(())?;
+        host.timeout(deadline.saturating_sub(host.now() + time / 16), told).await?.ok()
     }
 
     async fn make_gets(self, key: Bytes, get: impl AsyncFn(&[u8], Time) -> Outcome) {

@@ -108,6 +108,42 @@ fn a_crowd_that_needs_steps_reads_its_value_a_few_times() {
     });
 }
 
+/// No reply comes for more than half of the timeout, as behind a long queue.
+#[test]
+fn a_crowd_that_has_waited_long_still_shares_its_steps() {
+    play_far_away(async |pool, reader, writer| {
+        said(writer.put("seat", vec![1; LARGE_BYTES]).await)?;
+        let bytes = tally(pool, &reader.process, heap_bytes_read);
+        let queue = async {
+            pool.world.sleep(ROUND_TRIP * 5 / 4).await;
+            pool.network.cut(None, Some(reader.process.clone()), pool.world.now() + ms(1200));
+        };
+        let gets =
+            stagger(pool, 200, Duration::ZERO, async || holds(&server_of(reader), &[1; LARGE_BYTES]).await);
+        futures::join!(queue, gets).1?;
+        require(bytes.get() < LARGE_BYTES * 20, &format!("200 gets have read {} bytes", bytes.get()))
+    });
+}
+
+/// Each get must know the state's author, to secure it.
+#[test]
+fn gets_of_an_absent_key_beside_a_dead_box_read_no_log() {
+    play_far_away(async |pool, reader, writer| {
+        said(writer.put("seat", "held").await)?;
+        let (_, author) = super::transactions::another_server(pool).await?;
+        let bucket = pool.plan.geometry.locate(b"seat").0;
+        box_of(pool, bucket, roles(&author, bucket).await.1[1]).lose_power(&pool.world);
+        pool.world.sleep(ms(500)).await;
+        said(writer.delete("seat").await)?;
+        lengthen_log(pool, &author, "seat", 60).await;
+        let bytes = tally(pool, &reader.process, heap_bytes_read);
+        let is_absent =
+            async || require(said(server_of(reader).get("seat").await)?.is_none(), "the key is back");
+        stagger(pool, 50, Duration::ZERO, is_absent).await?;
+        require(bytes.get() < 1500, &format!("50 gets have read {} bytes", bytes.get()))
+    });
+}
+
 /// Some shared read is always under way when a put ends, and the next get must not take its answer.
 fn no_get_of_a_crowd_is_stale(value_bytes: usize) {
     play_far_away(async move |pool, reader, writer| {

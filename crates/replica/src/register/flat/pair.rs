@@ -40,7 +40,7 @@ pub(super) struct Pair {
     /// The checks of both boxes, until they have been heard.
     checks: Option<[Round; 2]>,
     /// The state that the call is about to answer from, and its holder, if nothing shows it secure yet.
-    unsecured: Option<(Rank, Replica)>,
+    pub unsecured: Option<(Rank, Replica)>,
     /// The word that may attest that state.
     attestation: Option<attest::Asked>,
     /// The state whose record has last been read on that holder.
