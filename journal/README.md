@@ -91,6 +91,7 @@ Each entry records one decision: the problem, the options with their figures, th
 - [Where the main job's time went](main-job.md)
 - [Calls without a step](calls-without-a-step.md)
 - [The cost of a call, outside the agreement](cost-of-a-call.md)
+- [Gets in a crowd](gets-in-a-crowd.md)
 - [Frames in rounds](frames-in-rounds.md)
 - [Batching when boxes multiply](scale-window.md)
 - [Calls beside a dead or late box](late-boxes.md)
