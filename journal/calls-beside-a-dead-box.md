@@ -68,6 +68,23 @@ The aim was 0.8, with no failed call. Failures include calls that were sent just
 **So the aim is met only for cluster clients on 24 boxes, before the rebuild.** Cluster clients keep the same share of 12 boxes as before, of a rate that is nearly twice as high.
 The library's failures are writes of the hottest keys, whose posts are not settled in two seconds.
 
+## Three boxes on loopback
+
+`onsale` with 300,000 keys and 16 servers on 32 quiet cores, for 3 s after the fault. Commits e9bde9d5 and 4b959c96, which has the first five changes, ran in turn.
+
+| | before | after |
+|---|---|---|
+| no fault, closed loop, thousands a second | 1,879, 2,125, 2,156 | 2,323, 2,216, 2,047 |
+| a box killed, the same | 878, 1,042, 1,008 | 1,055, 969, 950 |
+| killed at 450,000 a second: the first second's p99, ms | 23, 34, 30 | 12, 9, 13 |
+| the next two seconds' worst | 4.5, 3.9, 4.0 | **5.2, 4.9, 4.9** |
+| a box 3 ms late: the first second's p99 | 10, 17, 24 | 7, 7, 12 |
+| the next two seconds' worst | 5.0, 5.2, 4.9 | **5.4, 5.4, 6.3** |
+| failed calls | 0 | **1**, in the second of a kill |
+
+So the first second's p99 is under half, the later ones' is up to 1 ms worse, and two boxes still serve just under half of what three do. With so few keys, most gets soon met a noted state before too.
+Which change costs that millisecond was not traced. The likeliest is the fourth, for a hot key's gets now meet a state that is not yet secured more often. **The aim of 4 ms is still missed.**
+
 ## Wrong guesses
 
 - **That the gateway is overloaded, and should lose slots.** Its calls are slow on any gateway. And to spread a triple's slots would put a slow write into every connection's line, where now most have none. So the map of slots is unchanged.
