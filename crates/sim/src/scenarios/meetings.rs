@@ -109,8 +109,7 @@ fn two_hot_buckets_that_share_a_board_take_turns() {
         let (world, office) = (&pool.world, Scratch::of(pool.network.boxes[0].greeting()).posts);
         let bucket = |key: &String| server_of(&nodes[0]).node().map().locate(key.as_bytes()).0;
         let keys = Vec::from_iter((0..2000).map(|it| format!("counter {it}")).map(|key| (bucket(&key), key)));
-        let first_box =
-            |bucket| box_of(pool, bucket, Replica::POSITIONS[bucket.index as usize % 3]);
+        let first_box = |bucket| box_of(pool, bucket, Replica::POSITIONS[bucket.index as usize % 3]);
         let share = |one, other| {
             one != other
                 && office.board(one) == office.board(other)
