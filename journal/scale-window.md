@@ -52,8 +52,13 @@ The two networks disagree on the cure. The first column has 12 gateways on one b
 | no window | 35.9 | 151 (19,242; 1.97) | 296 (82,290; 1.32) |
 | at each tick, a frame with 512 bytes of verbs passes the window (commit f0d14893) | 30.4 | | |
 | one with 128 bytes | 32.3 | | |
+| *on a quieter set of machines:* a window of one frame | | 214 (258; 0.17) | 435 (161; 0.07) |
+| a frame every 2 ms, whatever is in flight | 40.5 | 201 (719; 0.43) | 404 (2,886; 0.22) |
 
-**Chosen: a frame every 2 ms,** whatever is in flight. That is a tenth of the long round trip, and about as many frames as the window sent on separate machines. Only a *narrow* server does so: one whose bytes go to five boxes or fewer.
+The 40.5 had later changes to the gateway too, with which no window gave 47 on a quiet machine, and the pace 46.
+
+**Chosen: the pace for distant boxes, and the window for near ones.** The window won all four comparisons on separate machines, whose idle round trip is 2 ms. So a server paces only if no box has answered within 8 ms for a second, and if its bytes go to five boxes or fewer.
+The test of distance came last, and has not run on separate machines.
 The library's servers keep their window. In the simulated sale on full links, a window of three cost them 5% of their calls and 9% more bytes, since fewer gets share a read.
 
 A wrong guess: that the window was what held gateways back before their turns overlapped. Without it they then did 17.7 thousand, and with it 18.6.
@@ -77,4 +82,5 @@ pacing had made healthy pairs of machines differ; that was not tested by itself.
 
 It came back on machines whose hosts stole half of some boxes' time. Those took 30 to 45 ms for a round trip where most took 9, and 400 servers suspected a box 1,900 times a second with no fault.
 So where round trips take 1.5 ms or more, a box is now judged by its own pace after all, but by no more than four times the median's. One that is 16 times as slow as most is still done without, and nothing changes on a quick network.
+In one run each on separate machines, with 64 and 256 in flight, the library did 520 and 1,657 thousand calls a second with that rule, and 1 and 296 failed. Without it, it did 457 and 1,110, and 0 and 24,614 failed, but one box was more starved then.
 Slow partners now excuse a box for 500 ms, and not 250. In a simulated sale of 400 servers that took the suspicions from 1,700 to 717, and spared no failed call.

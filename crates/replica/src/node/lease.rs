@@ -317,9 +317,7 @@ impl Lease {
         self.note_silence(now, silence);
         // To do without a box changes the views of its buckets. That does not pay for one that is a few times slower than most.
         let own_pace = self.slow_round_trip.get().min(self.context.round_trip.get() * PACE_SPREAD_MAX);
-        static IS_OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("PPOOL_NO_OWN_PACE").is_some());
-        let is_far = self.context.round_trip.get() * 4 >= timing.suspect_after && !*IS_OFF;
+        let is_far = self.context.round_trip.get() * 4 >= timing.suspect_after;
         let usual = if is_far { crowded.max(own_pace) } else { crowded };
         let limit = self.context.patience().max((usual * 4).min(timing.step_limit));
         let lateness = silence.max(round_trip);

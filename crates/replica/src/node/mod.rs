@@ -130,8 +130,10 @@ pub struct Node {
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
     pacer: OnceCell<Pacer>,
-    /// It keeps only [a few boxes](pace) busy.
+    /// It keeps only [a few distant boxes](pace) busy.
     is_narrow: Cell<bool>,
+    /// When a box last answered sooner than a distant one could.
+    near_at: Cell<Time>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     /// The children whose splits it goes on with, after the calls that began them.
@@ -183,6 +185,7 @@ impl Node {
             may_veto: Cell::new(false),
             pacer: OnceCell::new(),
             is_narrow: Cell::new(false),
+            near_at: Cell::default(),
             vetoing: RefCell::default(),
             splitting: RefCell::default(),
             fetching_map: Cell::new(false),
@@ -252,9 +255,13 @@ impl Node {
         if self.pacer.get().is_none() || era.leases.len() <= pace::SMALL_POOL_BOXES {
             return;
         }
+        let replies = era.leases().map(|it| it.link.last_reply());
+        let near_at =
+            replies.filter(|&(_, round_trip)| round_trip < pace::FAR).map(|(heard_at, _)| heard_at).max();
+        self.near_at.update(|before| before.max(near_at.unwrap_or_default()));
         if era.leases().map(|it| it.sent.get()).sum::<u64>() >= pace::SAMPLE_BYTES {
-            let is_narrow = pace::is_narrow(era.leases().map(|it| it.sent.take()));
-            let is_narrow = is_narrow && std::env::var_os("PPOOL_NEVER_NARROW").is_none();
+            let is_narrow = pace::is_narrow(era.leases().map(|it| it.sent.take()))
+                && now > self.near_at.get() + pace::FAR_AFTER;
             if self.is_narrow.replace(is_narrow) != is_narrow {
                 self.pace_links();
             }

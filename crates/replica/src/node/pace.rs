@@ -5,7 +5,8 @@
 //! replies while another's frames are away.
 //!
 //! A cluster's gateway has the keys of only a few boxes, however large the pool is. Such a **narrow** server fills its frames
-//! in far less than a long round trip, so they leave at a fixed pace and wait for no reply (journal/scale-window.md).
+//! in far less than a long round trip, so they leave at a fixed pace and wait for no reply. That holds only for distant boxes:
+//! where it is a queue that makes the round trips long, more frames make it longer (journal/scale-window.md).
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -20,6 +21,9 @@ const LARGE_POOL_BOXES: usize = 12;
 pub(super) const SAMPLE_BYTES: u64 = 256 << 10;
 /// A tick that finds a narrow server's last frame this old sends the next. So one leaves at every second tick.
 const NARROW_GAP: Duration = Duration::from_micros(1500);
+/// The boxes are distant once none has answered sooner than this for [`FAR_AFTER`].
+pub(super) const FAR: Duration = Duration::from_millis(8);
+pub(super) const FAR_AFTER: Duration = Duration::from_secs(1);
 const NARROW_FRAMES_MAX: usize = 32;
 
 /// One server's rounds, by group.
