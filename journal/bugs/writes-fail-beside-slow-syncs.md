@@ -20,6 +20,8 @@ With syncs of 40 ms none did, nor with round trips of 250 ms. One slow box besid
 The simulator shows why the second is not enough. The request for time queues behind the very syncs that it is about, and so comes too late. And neither attempt touches the third limit.
 The writes that were done took 1.4 to 15 s, so few would have met the default timeout. That did not pay for a change of the protocol.
 
+Since then [grace waits longer on a slow box](meta-revokes-healthy-leases-behind-a-queue.md), and a box is [judged by its own pace](../scale-window.md#when-a-box-is-suspect). Beside a dead box, 5 of 40 simulated pools still fail. With three slow boxes the test fails as before.
+
 **Next.** Set the request in every acknowledgement while disks are slow, and judge a box that is syncing against the others' syncs. A dead server would then hold up collection for longer, and a dead disk be noticed later.
 
 **Tests,** expected to fail: `writes_are_done_beside_a_dead_box_and_one_that_syncs_slowly` and `writes_are_done_when_all_boxes_sync_slowly`.

@@ -14,7 +14,8 @@ fn lone_writes_are_done(slow: usize, is_third_dead: bool) {
         (recipe.wall_skew_ms, recipe.wrong_clock, recipe.card) = (0, None, None);
         (recipe.on_disk, recipe.has_witness_boxes, recipe.weather) = (true, true, Weather::CALM);
     };
-    play_on_seeds(3, adjust, async move |pool, caller| {
+    // Beside a dead box only one pool in eight fails.
+    play_on_seeds(if is_third_dead { 48 } else { 3 }, adjust, async move |pool, caller| {
         pool.world.sleep(ms(3000)).await;
         put_all(pool, &caller).await?;
         if is_third_dead {
