@@ -24,7 +24,7 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
         let serves_some = partitions_out < server.node().geometry.partitions;
         shared.meters.ready.set((serves_some && !shared.is_stopping()).into());
         let in_cluster = member.as_mut().map(|member| member.next_card(partitions_out));
-        shared.mesh.begin_glance();
+        shared.mesh.glances.begin();
         let cards = roster.beat(&(shared.mesh.contact(), in_cluster)).await;
         let others = cards.as_ref().map(|cards| cards.iter().filter_map(|card| card.1.clone()).collect());
         let peers = cards.into_iter().flatten().map(peer).collect();
@@ -43,9 +43,9 @@ pub async fn keep_up(shared: &Shared, host: &(dyn Host + 'static), server: &Serv
         }
         let next_beat_at = host.now() + Roster::<Card>::BEAT;
         while let Some(rest) = next_beat_at.checked_sub(host.now())
-            && host.timeout(rest, shared.mesh.until_glance_is_wanted()).await.is_some()
+            && host.timeout(rest, shared.mesh.glances.until_wanted()).await.is_some()
         {
-            shared.mesh.begin_glance();
+            shared.mesh.glances.begin();
             if host.timeout(next_beat_at.saturating_sub(host.now()), roster.glance()).await.is_none()
                 || !end_glance(shared, host.now(), &roster)
             {

@@ -19,6 +19,8 @@ pub const TOO_LONG: Reply = Reply::limit("a channel's name may have at most 4 Ki
 const TOO_MANY: Reply = Reply::limit(
     "this gateway has as many subscriptions as it can hold; use more gateways, or raise --memory-mib",
 );
+const MAY_HAVE_MISSED: Reply =
+    Reply::unknown("the transaction has run, but this subscriber may have missed messages; subscribe again");
 const UNLINKED: Reply = Reply::unavailable(
     "this gateway cannot reach the pool, or a gateway that publishes; see its log, and try again",
 );
@@ -96,7 +98,10 @@ pub fn unsubscribe(session: &mut Session, words: &[Bytes], kind: Kind) -> Answer
     }
     session.has_unconfirmed_subscriptions |= session.subscription.is_some();
     // A client expects no message after this reply, so those that it has been counted for come first.
-    let taken = Hearer::of(session).map_or(Ok(Some(Vec::new())), |hearer| hearer.take(usize::MAX));
+    let glance = session.mailbox().and_then(|mailbox| mailbox.glances()).map(|glances| *glances.end());
+    session.glance_owed = session.glance_owed.max(glance);
+    let take = |hearer: Hearer| hearer.take_through(glance.unwrap_or(0), usize::MAX);
+    let taken = Hearer::of(session).map_or(Ok(Some(Vec::new())), take);
     let Ok(Some(mut replies)) = taken else {
         session.quitting = true;
         return Ok(Reply::Several(Vec::new()));
@@ -109,6 +114,12 @@ pub fn unsubscribe(session: &mut Session, words: &[Bytes], kind: Kind) -> Answer
 /// Holds back the `answer` to a command that has changed subscriptions, until all gateways go by those.
 pub async fn confirm(session: &mut Session, command: &str, answer: Answer) -> Answer {
     let worker = &session.store.worker;
+    if let Some(glance) = session.glance_owed.take()
+        && !worker.shared.mesh.is_sure_after(&*worker.host, glance).await
+    {
+        (session.subscription, session.quitting) = (None, true);
+        return if command == "exec" { Err(MAY_HAVE_MISSED) } else { Ok(Reply::Several(Vec::new())) };
+    }
     let mailbox = session.mailbox().filter(|_| !command.ends_with("unsubscribe"));
     if worker.shared.mesh.confirm(&*worker.host, mailbox.map(|it| &**it)).await || mailbox.is_none() {
         return answer;

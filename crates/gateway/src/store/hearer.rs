@@ -34,6 +34,11 @@ impl Hearer {
 
     /// The oldest messages, until they have `room_bytes`. `None` if some wait, but the gateway is not [sure](Hearer::until_sure).
     pub fn take(&self, room_bytes: usize) -> Result<Option<Vec<Reply>>, Gap> {
+        self.take_through(self.worker.shared.mesh.glances.ended(), room_bytes)
+    }
+
+    /// Like [`Hearer::take`], but also those that wait for the glances up to `last_glance`, which the caller must await.
+    pub fn take_through(&self, last_glance: u64, room_bytes: usize) -> Result<Option<Vec<Reply>>, Gap> {
         let Worker { shared, host, .. } = &*self.worker;
         let mut is_sure = true;
         let ask = || {
@@ -45,13 +50,16 @@ impl Hearer {
         let may_hear = |name: &[u8], is_pattern| {
             self.user.is_none() || present.as_ref().is_some_and(|user| user.may_hear(name, is_pattern))
         };
-        let messages = self.mailbox.take(room_bytes, ask, may_hear)?;
+        let messages = self.mailbox.take(room_bytes, last_glance, ask, may_hear)?;
         Ok(is_sure.then_some(messages))
     }
 
-    /// Waits until the gateway knows the user's rights, and that no message is missing. Safe to cancel.
+    /// Waits until the gateway knows the user's rights, and that no message is missing before the oldest. Safe to cancel.
     pub async fn until_sure(&self) {
         let Worker { shared, host, .. } = &*self.worker;
+        if let Some(glances) = self.mailbox.glances() {
+            shared.mesh.glances.until_ended(*glances.start()).await;
+        }
         while !self.are_rights_fresh() {
             shared.users.roll.read_anew().await;
         }

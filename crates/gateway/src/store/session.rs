@@ -76,6 +76,8 @@ pub struct Session {
     pub subscription: Option<Box<Subscription>>,
     /// The running command has changed that, and other gateways may not know yet.
     pub has_unconfirmed_subscriptions: bool,
+    /// Its reply holds messages that wait for the glance with this number.
+    pub glance_owed: Option<u64>,
 }
 
 impl Session {
@@ -99,6 +101,7 @@ impl Session {
             muting: Muting::Nothing,
             subscription: None,
             has_unconfirmed_subscriptions: false,
+            glance_owed: None,
         }
     }
 

@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use fabric::{ConnectError, Host, Link, LocalFuture, Time};
+use futures::future::{try_join, try_join_all};
 use gateway::{Order, Service};
 
 use super::Client;
@@ -171,5 +172,34 @@ fn a_write_that_lacks_the_events_which_were_turned_on_in_its_gateways_pause_clos
         writer.expect("MSET a 1 b 1 => +OK").await?;
         let event = pool.operator().timeout(ms(10_000), subscriber.whole_reply()).await;
         event.map(drop).ok_or("the subscriber is open, and has missed the event".into())
+    });
+}
+
+#[test]
+fn the_messages_that_wait_for_a_glance_come_before_the_reply_to_unsubscribe() {
+    play(async |pool, gateway| {
+        let mut subscriber = gateway.subscribe().await?;
+        gateway.connect("PUBLISH other x => :0").await?;
+        let publish = async |index| {
+            pool.world.sleep(Duration::from_micros(300) * index).await;
+            let (mut publisher, mut counted) = (gateway.connect(PING).await?, 0);
+            while publisher.call(FIRST).await? == ":1" {
+                counted += 1;
+            }
+            Ok::<u32, String>(counted)
+        };
+        let hear = async {
+            pool.world.sleep(ms(50)).await;
+            let (mut reply, mut heard) = (subscriber.call("UNSUBSCRIBE").await?, 0);
+            while !reply.contains("unsubscribe") {
+                heard += 1;
+                reply = subscriber.whole_reply().await?;
+            }
+            subscriber.expect(PING).await.map(|()| heard)
+        };
+        let (counts, heard) = try_join(try_join_all((0..8).map(publish)), hear).await?;
+        assert!(heard > 0);
+        assert_eq!(heard, counts.iter().sum::<u32>());
+        Ok(())
     });
 }

@@ -6,7 +6,7 @@ use client::{Error, Server};
 use fabric::Host;
 use futures::future::join_all;
 
-use super::{BEAT, Mesh};
+use super::Mesh;
 use crate::pubsub::message::Life;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -53,7 +53,6 @@ impl Mesh {
             // Another read may take long, and a key that is absent before its deadline has not expired.
             let found =
                 join_all(due.iter().map(async |((key, _), _)| (read(key.clone()).await, now_ms()))).await;
-            self.await_glance(host.sleep(BEAT)).await;
             for ((subject, timer), (found, at_ms)) in due.into_iter().zip(found) {
                 let subscribers = &mut self.state().subscribers;
                 if subscribers.timers.see(subject.clone(), timer, found, at_ms) && self.tells_of_lapses() {

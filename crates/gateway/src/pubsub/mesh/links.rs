@@ -13,7 +13,7 @@ use std::time::Duration;
 use fabric::PoolFile;
 use fabric::tcp::{Accepted, Connection, Conversation, Peering, StrangerBudget, accept_strangers};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +24,6 @@ use super::{BEAT, Mesh};
 const STRANGERS: StrangerBudget = StrangerBudget { connections: 256, time: Duration::from_secs(10) };
 /// A link may be silent for this long. Its pulses keep a follower sure, so they follow no gateway's own timeout.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
-const UNREAD_BYTES_MAX: usize = 1 << 20;
 const WARNING_PAUSE: Duration = Duration::from_secs(30);
 
 /// Where a connection that claims to be another gateway's comes in, on any thread.
@@ -155,30 +154,9 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
             }
         }
     };
-    // The frames that come during one glance share the next.
-    let room = Semaphore::new(UNREAD_BYTES_MAX);
-    let (heard, mut unread) = mpsc::unbounded_channel::<(io::Result<Frame>, _)>();
     let hear = async {
         loop {
-            let frame: io::Result<Frame> = hearer.receive().await;
-            let (has_ended, bytes) = (frame.is_err(), frame.as_ref().map_or(0, Frame::bytes));
-            let permit = room.acquire_many(bytes.min(UNREAD_BYTES_MAX) as u32).await;
-            if heard.send((frame, permit)).is_err() || has_ended {
-                return std::future::pending().await;
-            }
-        }
-    };
-    let read = async {
-        let mut frames = Vec::new();
-        loop {
-            unread.recv_many(&mut frames, usize::MAX).await;
-            let mut notes = frames.iter().flat_map(|(frame, _)| frame).flat_map(|it| &it.notes);
-            if notes.any(|note| matches!(note, Note::Message(_))) {
-                mesh.await_glance(sleep(BEAT)).await;
-            }
-            for (frame, _permit) in frames.drain(..) {
-                receive(mesh, end, frame?);
-            }
+            receive(mesh, end, hearer.receive().await?);
         }
     };
     let watch = async {
@@ -187,18 +165,21 @@ async fn converse(mesh: &Mesh, end: End, connection: Connection) {
         }
         Err(io::ErrorKind::TimedOut.into())
     };
-    let Err(error): io::Result<Infallible> = tokio::select! {
-        ended = speak => ended,
-        ended = hear => ended,
-        ended = read => ended,
-        ended = watch => ended,
-    };
+    let Err(error): io::Result<Infallible> =
+        tokio::select! { ended = speak => ended, ended = hear => ended, ended = watch => ended };
     tracing::debug!(%error, "a link to a gateway ended");
 }
 
-fn receive(mesh: &Mesh, end: End, frame: Frame) {
+pub(super) fn receive(mesh: &Mesh, end: End, frame: Frame) {
     let may_be_first = matches!(frame.notes.first(), Some(Note::Published(_)));
-    let changed = mesh.state().receive(end, frame);
+    let has_messages = frame.notes.iter().any(|note| matches!(note, Note::Message(_)));
+    let (mut state, notes) = (mesh.state(), frame.notes.len());
+    let changed = state.receive(end, frame);
+    // A publisher is answered once its subscribers can take the message.
+    if let Some(glance) = mesh.glances.pending().filter(|_| has_messages) {
+        state.outbox(end).hold(notes, glance);
+    }
+    drop(state);
     changed.iter().for_each(|key| mesh.waiters.stir(key));
     if may_be_first {
         mesh.changed.notify_waiters();

@@ -1,6 +1,7 @@
 //! The messages that one subscriber has not taken yet.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,6 +19,8 @@ const LAG_BYTES_MAX: usize = 32 << 20;
 pub struct Letter {
     message: Message,
     pattern: Option<Bytes>,
+    /// It waits for the [glance](super::glances) with this number.
+    glance: u64,
     bytes: usize,
     held_bytes: Arc<AtomicUsize>,
 }
@@ -26,12 +29,13 @@ impl Letter {
     pub fn new(
         message: Message,
         pattern: Option<Bytes>,
+        glance: u64,
         readers: usize,
         held_bytes: Arc<AtomicUsize>,
     ) -> Letter {
         let bytes = message.footprint_bytes() + readers * 2 * size_of::<Arc<Letter>>();
         held_bytes.fetch_add(bytes, Relaxed);
-        Letter { message, pattern, bytes, held_bytes }
+        Letter { message, pattern, glance, bytes, held_bytes }
     }
 
     /// What its readers have subscribed to, and whether that is a pattern.
@@ -126,11 +130,19 @@ impl Mailbox {
         self.contents().gap.map_or(Ok(()), Err)
     }
 
-    /// The oldest messages, until they have `room_bytes`. There are none unless the gateway `is_sure`, which is asked
-    /// after they have come. It fails unless the subscriber then `may_hear` the channel of each, or else its pattern.
+    /// Those that its oldest and its newest message wait for.
+    pub fn glances(&self) -> Option<RangeInclusive<u64>> {
+        let letters = &self.contents().letters;
+        Some(letters.front()?.glance..=letters.back()?.glance)
+    }
+
+    /// The oldest messages that wait for no glance after `last_glance`, until they have `room_bytes`. There are none unless
+    /// the gateway `is_sure`, which is asked after they have come. It fails unless the subscriber then `may_hear` the
+    /// channel of each, or else its pattern.
     pub fn take(
         &self,
         room_bytes: usize,
+        last_glance: u64,
         is_sure: impl FnOnce() -> bool,
         may_hear: impl Fn(&[u8], bool) -> bool,
     ) -> Result<Vec<Reply>, Gap> {
@@ -141,7 +153,7 @@ impl Mailbox {
         }
         let (mut letters, lag_before_bytes) = (Vec::new(), contents.lag_bytes);
         while lag_before_bytes - contents.lag_bytes < room_bytes
-            && let Some(letter) = contents.letters.pop_front()
+            && let Some(letter) = contents.letters.pop_front_if(|letter| letter.glance <= last_glance)
         {
             contents.lag_bytes -= letter.message.footprint_bytes();
             letters.push(letter);
@@ -173,9 +185,9 @@ fn a_message_that_its_subscriber_may_not_hear_ends_the_mailbox() {
         let mailbox = Mailbox::default();
         let put = |channel: &'static str, pattern: Option<&'static str>| {
             let message = Message { channel: channel.into(), ..Message::default() };
-            mailbox.put(&Letter::new(message, pattern.map(Bytes::from), 1, Arc::default()).into());
+            mailbox.put(&Letter::new(message, pattern.map(Bytes::from), 1, 1, Arc::default()).into());
         };
-        let take = || mailbox.take(usize::MAX, || true, may_hear).map(|messages| messages.len());
+        let take = || mailbox.take(usize::MAX, 1, || true, may_hear).map(|messages| messages.len());
         put("news", None);
         assert_eq!(take(), Ok(1));
         put("news", None);

@@ -46,6 +46,7 @@ use client::internal::Roster;
 use fabric::{Host, Time};
 use tokio::sync::Notify;
 
+use self::glances::Glances;
 pub use self::mailbox::{Gap, Mailbox};
 use self::outbox::Receipt;
 use self::state::State;
@@ -82,6 +83,7 @@ const UNCONFIRMED: Reply =
 #[repr(align(128))]
 pub struct Mesh {
     pub waiters: Waiters,
+    pub glances: Arc<Glances>,
     state: Mutex<State>,
     /// When its card was last shown.
     shown_at: Mutex<Time>,
@@ -96,8 +98,6 @@ pub struct Mesh {
     /// At each beat, and when a link has come or gone.
     changed: Notify,
     dial_now: Notify,
-    glance_wanted: Notify,
-    glanced: Notify,
 }
 
 impl Mesh {
@@ -108,6 +108,7 @@ impl Mesh {
         state.own.events.1 = events;
         Arc::new(Mesh {
             waiters: Waiters::default(),
+            glances: state.subscribers.glances.clone(),
             awaited_elsewhere: state.awaited_elsewhere.clone(),
             state: Mutex::new(state),
             shown_at: Mutex::default(),
@@ -117,8 +118,6 @@ impl Mesh {
             events_trusted_until_us: 0.into(),
             changed: Notify::new(),
             dial_now: Notify::new(),
-            glance_wanted: Notify::new(),
-            glanced: Notify::new(),
         })
     }
 
@@ -227,12 +226,10 @@ impl Mesh {
         messages: &[Message],
     ) -> Result<Vec<u64>, Reply> {
         let deadline = host.now() + self.timeout;
-        let send = async {
-            self.await_glance(std::future::pending()).await;
-            self.once_shown(host, |state| state.may_publish().then(|| state.publish(messages))).await
-        };
+        let send = self.once_shown(host, |state| state.may_publish().then(|| state.publish(messages)));
         let (counts, receipts) = host.timeout(self.timeout, send).await.ok_or(NOT_JOINED)?;
         let confirmed = async {
+            self.until_none_is_passed_over(host, self.glances.want()).await;
             if !are_acknowledged(receipts).await {
                 // Or else it may be this gateway that is lost, and the other's subscribers stay.
                 self.once_shown(host, |_| Some(())).await;
@@ -269,16 +266,16 @@ impl Mesh {
         host: &(dyn Host + 'static),
         messages: &[Message],
     ) -> Result<(), Reply> {
-        let deadline = host.now() + self.timeout;
-        self.await_glance(host.sleep(self.timeout)).await;
-        let has_joined = host
-            .timeout(deadline.saturating_sub(host.now()), self.until_it_may_publish(host))
-            .await
-            .is_some();
+        let had_joined = host.timeout(self.timeout, self.until_it_may_publish(host)).await.is_some();
         let (_, receipts) = self.state().publish(messages);
         // By then a follower that does not hear this gateway is no longer sure.
         let wait_max = self.timeout.max(PATIENCE * 3 / 2 + BEAT_GAP_MAX);
-        let is_acknowledged = host.timeout(wait_max, are_acknowledged(receipts)).await == Some(true);
+        let stays_joined = self.until_none_is_passed_over(host, self.glances.want());
+        let (has_joined, is_acknowledged) = futures::future::join(
+            async { had_joined && host.timeout(self.timeout, stays_joined).await.is_some() },
+            async { host.timeout(wait_max, are_acknowledged(receipts)).await == Some(true) },
+        )
+        .await;
         if has_joined && (is_acknowledged || self.is_shown(host.now())) { Ok(()) } else { Err(CUT_OFF) }
     }
 
@@ -321,5 +318,7 @@ pub async fn are_acknowledged(receipts: Vec<Receipt>) -> bool {
     all
 }
 
+#[cfg(test)]
+mod slow_glances;
 #[cfg(test)]
 mod tests;

@@ -64,12 +64,6 @@ pub struct Frame {
     pub notes: Vec<Note>,
 }
 
-impl Frame {
-    pub fn bytes(&self) -> usize {
-        size_of::<Frame>() + self.notes.iter().map(Note::bytes).sum::<usize>()
-    }
-}
-
 #[derive(Default)]
 pub struct Outbox {
     unsent: VecDeque<Note>,
@@ -78,6 +72,9 @@ pub struct Outbox {
     posted: u64,
     acknowledged: watch::Sender<u64>,
     taken: u64,
+    taken_at_tick: u64,
+    /// The frames whose acknowledgement waits for a glance: how many notes came before each, and the glance's number.
+    held: VecDeque<(u64, u64)>,
     owes_acknowledgement: bool,
     silent_ticks: u32,
     /// Wakes the task that sends.
@@ -140,7 +137,26 @@ impl Outbox {
             notes.push(note);
         }
         let is_due = std::mem::take(&mut self.owes_acknowledgement) || !notes.is_empty();
-        is_due.then_some(Frame { taken: self.taken, notes })
+        let taken = self.held.front().map_or(self.taken, |&(before, _)| before);
+        is_due.then_some(Frame { taken, notes })
+    }
+
+    /// So many `notes` have just been taken. They are acknowledged once that `glance` has ended, or after a whole tick.
+    pub fn hold(&mut self, notes: usize, glance: u64) {
+        self.held.push_back((self.taken - notes as u64, glance));
+    }
+
+    /// The glances up to this one have `ended`.
+    pub fn release(&mut self, ended: u64) {
+        self.release_first(self.held.partition_point(|&(_, glance)| glance <= ended));
+    }
+
+    fn release_first(&mut self, frames: usize) {
+        if frames > 0 {
+            self.held.drain(..frames);
+            self.owes_acknowledgement = true;
+            self.bell.notify_one();
+        }
     }
 
     /// The caller acts on the frame's notes before it lets go of the outbox.
@@ -159,6 +175,9 @@ impl Outbox {
     /// been paused does not take that for the other's silence.
     pub fn tick(&mut self, pulse: Option<Note>) -> bool {
         pulse.into_iter().for_each(|pulse| self.post(pulse));
+        // A gateway that lacks the boxes must not hold publishers up, or lose its link.
+        self.release_first(self.held.partition_point(|&(before, _)| before < self.taken_at_tick));
+        self.taken_at_tick = self.taken;
         self.silent_ticks += 1;
         self.silent_ticks <= SILENT_TICKS_MAX
     }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use self::losses::Blanket;
 pub use self::losses::Warnings;
 use self::trust::{Edition, Trust};
-use super::glances::Glances;
 use super::outbox::{Frame, Note, Outbox, Receipt};
 use super::subscribers::Subscribers;
 use super::topics::Topics;
@@ -123,7 +122,6 @@ impl Follower {
 pub struct State {
     pub own: Contact,
     pub subscribers: Subscribers,
-    pub glances: Glances,
     trust: Trust,
     /// The keys of all followers.
     pub awaited_elsewhere: Arc<KeyFilter>,
@@ -179,7 +177,6 @@ impl State {
     /// Whether, as of the last beat, no source can have answered for a message that the open subscribers lack.
     pub fn is_sure(&self) -> bool {
         self.has_seen_all()
-            && !self.glances.is_one_owed()
             && !self.lacks_a_writer()
             && !self.sources.values().any(|source| source.has_published && source.may_owe)
     }
@@ -247,7 +244,11 @@ impl State {
         if let Note::Listeners(kind, name, 0) = note {
             self.sources.values_mut().for_each(|source| _ = source.warned_of[*kind as usize].remove(name));
         }
-        self.sources.values_mut().flat_map(|it| &mut it.outbox).for_each(|outbox| outbox.post(note.clone()));
+        self.outboxes_to_sources().for_each(|outbox| outbox.post(note.clone()));
+    }
+
+    pub fn outboxes_to_sources(&mut self) -> impl Iterator<Item = &mut Outbox> {
+        self.sources.values_mut().flat_map(|source| &mut source.outbox)
     }
 
     pub fn receipts_of_sources(&self) -> Vec<Receipt> {

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use client::{HashSlot, KEY_BYTES_MAX};
 
+use super::glances::Glances;
 use super::mailbox::{Gap, Letter, Mailbox};
 use super::timers::Timers;
 use super::topics::Topics;
@@ -29,6 +30,7 @@ pub struct Subscribers {
     pub topics: Topics<Mailboxes>,
     pub mailboxes: Mailboxes,
     pub timers: Timers,
+    pub glances: Arc<Glances>,
     /// Present in a cluster.
     pub map: Option<Arc<SlotMap>>,
     /// Since the last search for keys with deadlines, somebody may have asked for the expiry of others.
@@ -108,8 +110,8 @@ impl Subscribers {
         }
         let mut count = 0;
         for (pattern, listeners) in self.topics.matching(message) {
-            let letter =
-                Letter::new(message.clone(), pattern.cloned(), listeners.len(), self.letter_bytes.clone());
+            let (glance, held_bytes) = (self.glances.want(), self.letter_bytes.clone());
+            let letter = Letter::new(message.clone(), pattern.cloned(), glance, listeners.len(), held_bytes);
             let letter = Arc::new(letter);
             listeners.values().for_each(|mailbox| mailbox.put(&letter));
             count += listeners.len();

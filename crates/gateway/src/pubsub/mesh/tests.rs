@@ -31,7 +31,7 @@ fn subscribe(state: &mut State, client: u64) -> Arc<Mailbox> {
 
 fn payloads(mailbox: &Mailbox) -> Result<Vec<Reply>, Gap> {
     let last = |reply| if let Reply::Push(mut words) = reply { words.pop() } else { None };
-    Ok(mailbox.take(usize::MAX, || true, |_, _| true)?.into_iter().filter_map(last).collect())
+    Ok(mailbox.take(usize::MAX, u64::MAX, || true, |_, _| true)?.into_iter().filter_map(last).collect())
 }
 
 fn card(state: &State) -> Option<Vec<Peer>> {
