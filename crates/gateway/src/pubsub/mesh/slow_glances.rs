@@ -85,9 +85,9 @@ impl Pair {
         answer
     }
 
-    fn tell(&self, before: Life, after: Life) {
+    fn tell(&self, before: Life, after: Life) -> impl Future<Output = bool> + Unpin {
         let on_expiry = Some(Box::new(LifeChange { before, after }));
-        drop(self.publish(Message { on_expiry, ..Form::ByEvent.message("expired", &HOLD) }));
+        self.publish(Message { on_expiry, ..Form::ByEvent.message("expired", &HOLD) })
     }
 
     fn glance(&self, mesh: &Mesh) {
@@ -105,12 +105,13 @@ impl Pair {
 #[test]
 fn a_key_that_is_deleted_just_in_time_has_not_expired_however_slow_the_glances() {
     let pair = Pair::new();
-    pair.tell(ABSENT, HELD);
+    let mut set = pair.tell(ABSENT, HELD);
     pair.glance(&pair.source);
+    (&mut set).now_or_never();
     pair.glance(&pair.follower);
     let due = pair.follower.state().subscribers.timers.due(1030, 1);
     let [(subject, timer)] = due.try_into().expect("the key has a timer");
-    pair.tell(HELD, ABSENT);
+    let _delete = pair.tell(HELD, ABSENT);
     let has_expired = pair.follower.state().subscribers.timers.see(subject, timer, Some(ABSENT), 1030);
     assert!(!has_expired);
 }
