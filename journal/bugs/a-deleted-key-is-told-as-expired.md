@@ -33,4 +33,4 @@ The tester had seen 3 to 21 of 240 events missing for keys that were made anew. 
 
 **What is left.** The 30 ms are still a bet, as they were before the glances. Word that takes longer, because the writer's gateway or the link stalls just then, gives a false `expired`. That is by reading, and was not seen.
 
-**Tests.** `crates/gateway/src/pubsub/mesh/slow_glances.rs`. Its first test fails if the publisher glances before it sends. It carries the frames itself, so only the runs above show that a real link waits for no glance.
+**Tests.** `crates/gateway/src/pubsub/mesh/slow_glances.rs`. Its first test fails if the publisher glances before it sends. It carries the frames itself, so only the runs above show that a real link waits for no glance. `UNSUBSCRIBE` amid a flow of messages is in `crates/sim/src/gateway/stopped_clocks.rs`. No test pauses a machine while that reply waits.
