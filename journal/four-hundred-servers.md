@@ -1,5 +1,7 @@
 # Four hundred servers, with posts
 
+[Later runs](the-sale-at-full-size.md) followed the cure of what these found.
+
 ## The questions
 
 They and their marks were written down before any machine was started. One machine cannot answer them, for there 400 servers and 24 boxes take each other's cores, and no round trip lasts long.
@@ -43,7 +45,28 @@ No gateway used two of its eight cores. Whether those machines' tunnels were ful
     scripts/bench-machines --me HOST --pool pool.toml --keeper HOST --loads HOST,.. --box-size 3500M --seconds 6 --preload-seconds 34 \
         library bare,preload=10 cluster valkey,preload=14 library,depth=256 ..
 
-[SCALE.md](../SCALE.md#four-hundred-servers) has the table, for 8f663f3c. The library did 0.14 to 0.44 of the bare verbs, where [the last run](where-the-time-goes.md) had 0.7 to 0.9.
+Commit 8f663f3c ran `workloads/onsale-holds.toml` in a closed loop, on 2 million keys with Zipf 0.99. Each box had a virtual machine of 4 cores, and its region on tmpfs. The servers and 24 gateways shared 24 machines of 8 cores.
+**The network is a tunnel on the machines' own cores, with a bare round trip of 2.6 ms, and the hosts stole up to 65% of a machine's time.** On two other sets of such machines, a slightly earlier build of the library did 374 and 412 thousand with 64 in flight.
+
+The routes took turns, three times for 6 s. *Bare* sends the library's verbs with no protocol. Valkey 9 has 24 shards, with one copy and no persistence.
+A p99 is that of the median machine. Failed calls include 2 s of warm-up. Each machine checks the bytes of every value, but staleness only among its own writes, and not absence.
+
+| route | in flight for each server | thousands a second | p99 of reads, in bare round trips | of writes | failed calls |
+|---|---|---|---|---|---|
+| library | 64 | 211, 243, 169† | 320 to 490 | 650 and more | 3,434, 4,077, 5,139 |
+| | 256 | 256†, 363, 252 | over 1% failed | over 1% failed | 210,712, 139,903, 196,094 |
+| cluster gateways | 64 | 135, 84‡, 123 | 490 to 810 | 570 to 970 | 84, 0, 589 |
+| | 256 | 204, 184, 207 | 1,500 and more | 2,300 and more | 5,211, 29,675, 29,801 |
+| bare verbs | 64 | 482, 552, 445 | 58 to 75 | 82 to 110 | 0 |
+| | 256 | 1,507, 1,573, 1,807 | 82 to 87 | 105 to 117 | 0 |
+| Valkey | 64 | 602, 520, 513 | 120 to 210 | 140 to 230 | 0 |
+| | 256 | 935, 820, 981 | 290 to 570 | 350 to 600 | 0 |
+
+† One machine, ‡ eight machines, had not finished the preload in time and sent no calls. The shares above leave out the run with ‡.
+
+The library is bound by the links of the hottest keys' boxes: a call receives 5 to 9 KB, where the bare verbs need 1.5. Cluster clients wait for the slowest one or two gateways.
+
+The library did 0.14 to 0.44 of the bare verbs, where [the last run](where-the-time-goes.md) had 0.7 to 0.9.
 That one had combining, no holds and no deletes, and other machines. So it does not show that posts are slower, but nothing here shows that they are better.
 
 ## 3. A machine is destroyed
