@@ -15,3 +15,41 @@ The machines are those of the last runs, the fewest that give each box a machine
 | 5. Only if 2 to 4 pass: where is the limit? Machines are added until the bare verbs do 4 million calls a second. | The pool does 3 million. |
 
 The runs may take 300 core-hours in all, and the first question 70 of them.
+
+## How it was measured
+
+    scripts/bench-machines --me HOST --pool pool.toml --keeper HOST --loads HOST,.. \
+        library,build=OLD library bare cluster,build=OLD cluster valkey library,build=OLD,depth=256 ..
+
+`onsale-holds` runs in a closed loop on 2 million keys with Zipf 0.99, for 6 s after 3 s of warm-up. Failed calls include the warm-up's. Regions are on tmpfs, and each load's machine runs 16 or 17 servers.
+For cluster clients it also runs a gateway of four threads, with `--order key`. Valkey 9.1 has a shard on each box's machine, with one copy and no persistence. The same load generator drives both, with one connection from each server to each node.
+**The machines are virtual, their network is a tunnel on their own cores, and their hosts steal over half of the time of a few.** Which those are changes within a minute. Processors differ by up to a factor of two.
+
+- A run begins on a cue, once all machines are ready. 815b8476 was built with that one change to its load generator. No run was void.
+- Each store is preloaded once. Later runs so meet the keys that earlier ones inserted, deleted or let expire, in the pools and in Valkey alike. The indexes were sized for 16 million keys, so that none doubled.
+- Both pools' metas and menders run throughout. Beside the bare verbs and Valkey they read 1 to 3 MB/s for each pool from the median box.
+- Each machine checks the bytes of every value, but staleness only among its own writes, and not absence.
+
+## 1. The short round
+
+It ran a5104847, once, and took 35 core-hours. Each cell has thousands of calls a second, and then failed calls. No answer was wrong.
+
+| | 64 in flight | 256 in flight |
+|---|---|---|
+| bare verbs | 588; 0 | 1,531; 0 |
+| library | 328; 973 | 826; 61,687 |
+| library, without conditional puts of old keys or increments | | 1,047; 44,026 |
+| bare verbs, with uniform keys | | 1,915; 0 |
+| library, with uniform keys | | 1,486; 25 |
+| Valkey | 608; 0 | 1,180; 0 |
+| cluster clients | 151; 19,242 | 296; 82,290 |
+| the same, if a gateway that keeps few boxes busy still has a window of frames | 187; 14,098 | 306; 36,903 |
+| without the window, with six threads in each gateway | | 317; 38,560 |
+| without the window, with four connections to each | | 274; 48,274 |
+
+It showed three things that one machine had not.
+
+- **Packets bind before bytes do.** With 64 in flight the median box sent 112,000 segments a second by both routes, and a third of its cores were idle. A call through the library took 2.8 exchanges and a bare one 1.3, which is nearly the ratio of their rates.
+  So sending frames at once, which had gained 45% for gateways on one machine, gained nothing here: it took five to eight times the exchanges.
+- **The hottest key still fills a link at 256.** Its box carried 288 MB/s, just as much as the bare verbs' hottest. The library held a million a second for six seconds, and then fell to a third. Half of the failed calls were on that key.
+- **Cluster clients pile up at the gateway whose host steals most.** One gateway had 42 to 99% of the steps that ran out of time, and it was not the same one in all runs. Most of those calls were gets.
