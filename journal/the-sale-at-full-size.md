@@ -51,5 +51,7 @@ It showed three things that one machine had not.
 
 - **Packets bind before bytes do.** With 64 in flight the median box sent 112,000 segments a second by both routes, and a third of its cores were idle. A call through the library took 2.8 exchanges and a bare one 1.3, which is nearly the ratio of their rates.
   So sending frames at once, which had gained 45% for gateways on one machine, gained nothing here: it took five to eight times the exchanges.
-- **The hottest key still fills a link at 256.** Its box carried 288 MB/s, just as much as the bare verbs' hottest. The library held a million a second for six seconds, and then fell to a third. Half of the failed calls were on that key.
+- **A hot key beside a starved box can still collapse the library.** With 256 in flight it held a million a second for six seconds, and then fell to a third. Half of the failed calls were on the second hottest key.
+  Servers suspected a box 1,900 to 2,700 times a second, with no fault. The build of the later runs judges a box by its own pace.
+  I first blamed the hottest key's link, since the busiest box carried 288 MB/s by both routes. That was a wrong guess: the key was another, and a box later carried 968.
 - **Cluster clients pile up at the gateway whose host steals most.** One gateway had 42 to 99% of the steps that ran out of time, and it was not the same one in all runs. Most of those calls were gets.
