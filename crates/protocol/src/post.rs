@@ -38,6 +38,15 @@ pub struct Receipt<T> {
     pub body: T,
 }
 
+/// A key whose posts are declined only for overwrites of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Counter {
+    /// Its fingerprint.
+    pub key: u64,
+    /// No state after this seq has overwritten it.
+    pub overwritten: u64,
+}
+
 /// The last receipt of each pen, the oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Log<T> {
@@ -45,6 +54,8 @@ pub struct Log<T> {
     pub since: u64,
     /// No state after this seq has [overwritten](Log::note_overwrite) a key.
     pub overwritten: u64,
+    /// The keys of which it knows better, the oldest first.
+    pub counters: Vec<Counter>,
     /// No two have the same pen.
     pub receipts: Vec<Receipt<T>>,
 }
@@ -90,12 +101,17 @@ impl<T> Receipt<T> {
 impl<T> Log<T> {
     /// For the state after `seq`, which has no log.
     pub fn open(seq: u64) -> Log<T> {
-        Log { since: seq, overwritten: seq + 1, receipts: Vec::new() }
+        Log { since: seq, overwritten: seq + 1, counters: Vec::new(), receipts: Vec::new() }
     }
 
-    /// Whether a receipt for `post` would leave it with at most `receipts_max`.
-    pub fn has_room(&self, post: Post, receipts_max: usize) -> bool {
-        self.receipts.len() < receipts_max || self.receipts.iter().any(|it| it.pen == post.pen)
+    /// Its receipts and its counters, which take as much room.
+    pub fn rows(&self) -> usize {
+        self.receipts.len() + self.counters.len()
+    }
+
+    /// Whether a receipt for `post` would leave it with at most `rows_max`.
+    pub fn has_room(&self, post: Post, rows_max: usize) -> bool {
+        self.rows() < rows_max || self.receipts.iter().any(|it| it.pen == post.pen)
     }
 
     /// For the state after `seq`, which deals with a post that is [due](Standing::Due).

@@ -24,6 +24,8 @@ use crate::signal::Signal;
 
 /// A late frame is forgotten after this long.
 const LAG_MEMORY: Duration = Duration::from_secs(10);
+/// Where round trips are long, a box is judged by its own, up to this many times those of most boxes.
+const PACE_SPREAD_MAX: u32 = 4;
 
 pub struct Lease {
     pub link: Rc<Link>,
@@ -52,6 +54,8 @@ pub struct Lease {
     pub(crate) standing: Standing,
     /// The last read of the table of clocks that has been asked for, and the last that has been noted.
     clocks: RefCell<[Stub; 2]>,
+    /// The bytes sent since the node last [judged their spread](crate::node::pace).
+    pub(crate) sent: Cell<u64>,
     told_at: Cell<Time>,
     slow_round_trip: Cell<Duration>,
     /// The silence at the last tick.
@@ -102,6 +106,7 @@ impl Lease {
             has_swapped: Cell::new(false),
             standing: Standing::default(),
             clocks: RefCell::default(),
+            sent: Cell::default(),
             told_at: Cell::default(),
             silence: Cell::default(),
             lag: Cell::default(),
@@ -229,6 +234,12 @@ impl Lease {
         ticket
     }
 
+    /// Such a read, if one has not left yet.
+    #[inline]
+    pub(crate) fn unsent_clocks(&self) -> Option<Ticket> {
+        self.link.ticket_if_unsent(&self.clocks.borrow()[0])
+    }
+
     /// Tells the node's clock of the answer, once.
     pub(crate) fn note_clocks(&self, ticket: &Ticket) {
         let [_, noted] = &mut *self.clocks.borrow_mut();
@@ -304,7 +315,13 @@ impl Lease {
             |link: &Link| link.waiting_since().map_or(Duration::ZERO, |since| now.saturating_sub(since));
         let silence = self.silence_at(now);
         self.note_silence(now, silence);
-        let limit = self.context.patience().max((crowded * 4).min(timing.step_limit / 2));
+        // To do without a box changes the views of its buckets. That does not pay for one that is a few times slower than most.
+        let own_pace = self.slow_round_trip.get().min(self.context.round_trip.get() * PACE_SPREAD_MAX);
+        static IS_OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("PPOOL_NO_OWN_PACE").is_some());
+        let is_far = self.context.round_trip.get() * 4 >= timing.suspect_after && !*IS_OFF;
+        let usual = if is_far { crowded.max(own_pace) } else { crowded };
+        let limit = self.context.patience().max((usual * 4).min(timing.step_limit));
         let lateness = silence.max(round_trip);
         if self.lateness().is_some() {
             self.lateness.set(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));
@@ -326,6 +343,7 @@ impl Lease {
         for traffic in self.links().map(Link::take_traffic) {
             stats.exchanges += traffic.exchanges;
             stats.bytes_sent += traffic.bytes_sent;
+            self.sent.update(|sent| sent + traffic.bytes_sent);
             stats.bytes_received += traffic.bytes_received;
             stats.card_verbs += traffic.card_verbs;
             stats.card_atomics += traffic.card_atomics;

@@ -27,7 +27,7 @@ use self::partners::Partners;
 use self::secured_cache::Secured;
 use self::standing::WitnessLinks;
 use crate::board::Tenant;
-use crate::context::{Context, Stats};
+use crate::context::{Context, STEP_ROUND_TRIPS, Stats};
 use crate::signal::Signal;
 
 /// One map, and the leases held under it with the epoch that each had seen. A step runs in one era, and an
@@ -130,6 +130,8 @@ pub struct Node {
     pub(crate) may_veto: Cell<bool>,
     /// Only a server sends in rounds. A mender's frames are large anyway.
     pacer: OnceCell<Pacer>,
+    /// It keeps only [a few boxes](pace) busy.
+    is_narrow: Cell<bool>,
     /// The partitions for which it is asking for a [veto](crate::veto).
     pub(crate) vetoing: RefCell<BTreeSet<PartitionId>>,
     /// The children whose splits it goes on with, after the calls that began them.
@@ -180,6 +182,7 @@ impl Node {
             announced: RefCell::default(),
             may_veto: Cell::new(false),
             pacer: OnceCell::new(),
+            is_narrow: Cell::new(false),
             vetoing: RefCell::default(),
             splitting: RefCell::default(),
             fetching_map: Cell::new(false),
@@ -230,7 +233,9 @@ impl Node {
         let boxes = era.map.members().count();
         let pace = |box_id, link: &Link| {
             let group = groups.iter().position(|group| group.contains(box_id));
-            pace::pace(link, boxes, self.pacer.get().and_then(|it| it.rounds(boxes, group)).as_ref());
+            let rounds = self.pacer.get().and_then(|it| it.rounds(boxes, group));
+            let pace = if self.is_narrow.get() { pace::pace_narrow } else { pace::pace };
+            pace(link, boxes, rounds.as_ref());
         };
         era.leases().for_each(|lease| pace(lease.box_id, &lease.link));
         // Beside a box that is out, nearly every round asks a witness-only box too.
@@ -239,6 +244,22 @@ impl Node {
         {
             pace(box_id, link);
         }
+    }
+
+    /// For each tick. A small pool has no window to pass.
+    pub(crate) fn keep_pace(&self, now: Time) {
+        let era = self.era();
+        if self.pacer.get().is_none() || era.leases.len() <= pace::SMALL_POOL_BOXES {
+            return;
+        }
+        if era.leases().map(|it| it.sent.get()).sum::<u64>() >= pace::SAMPLE_BYTES {
+            let is_narrow = pace::is_narrow(era.leases().map(|it| it.sent.take()));
+            let is_narrow = is_narrow && std::env::var_os("PPOOL_NEVER_NARROW").is_none();
+            if self.is_narrow.replace(is_narrow) != is_narrow {
+                self.pace_links();
+            }
+        }
+        era.leases().filter(|_| self.is_narrow.get()).for_each(|lease| pace::hasten(&lease.link, now));
     }
 
     /// Takes a map that a majority of the boxes holds, if it is newer than the one that the node has. Returns whether it has.
@@ -306,7 +327,10 @@ impl Node {
     pub fn begin_step(&self, deadline: Time) -> Time {
         self.note_busy();
         let context = &self.context;
-        deadline.min(context.tick_at.get() + context.timing.step_limit.max(context.round_trip.get() * 32))
+        deadline.min(
+            context.tick_at.get()
+                + context.timing.step_limit.max(context.round_trip.get() * STEP_ROUND_TRIPS),
+        )
     }
 
     pub fn stats(&self) -> Stats {

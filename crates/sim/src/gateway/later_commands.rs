@@ -138,6 +138,16 @@ fn no_write_that_was_given_up_on_its_way_outlives_a_command_that_changes_nothing
     });
 }
 
+/// docs/known-issues.md.
+#[test]
+#[should_panic(expected = "has left :1")]
+fn no_write_that_was_given_up_on_its_way_outlives_a_flush() {
+    play_on_seeds(1, 1, async |scene: Scene| {
+        let case = Case { later: "FLUSHALL", ..DELETE };
+        scene.try_case(case, async |trial| drop(scene.say(1, case.later, trial).await)).await
+    });
+}
+
 #[test]
 fn no_write_that_was_given_up_on_its_way_outlives_a_call_of_the_library_that_changes_nothing() {
     let across_tags = Case { later: "DEL k# other#", ..DELETE };
@@ -226,6 +236,28 @@ fn no_increment_that_was_posted_is_added_to_a_counter_that_was_reset_after_its_c
             is_over.set(true);
         };
         futures::join!(crowd, leavers);
+        Ok(())
+    });
+}
+
+/// One gateway keeps setting another key of the tag, and serves the other's increments. Those race only if they are declined.
+#[test]
+fn posted_increments_are_not_declined_for_overwrites_of_a_neighbour() {
+    play(1, async |scene: Scene| {
+        let (world, counted) = (&scene.pool.world, Cell::new(0));
+        scene.pool.network.set_weather(Weather { delay: ms(1), ..Weather::CALM });
+        let end = world.now() + ms(2000);
+        let caller = async |number: usize| {
+            let (mut client, counts) = (scene.dial_thread(usize::from(number == 0)), number == 0);
+            while world.now() < end {
+                let command = if counts { "INCR {row}sold" } else { "SET {row}seat held" };
+                let reply = client.pipeline(&[command.into()]).await.remove(0);
+                assert!(!reply.starts_with('-'), "{command} is answered {reply}");
+                counted.update(|count| count + usize::from(counts));
+            }
+        };
+        join_all((0..11).map(caller)).await;
+        assert!(counted.get() > 150, "only {} increments in 1,600 round trips", counted.get());
         Ok(())
     });
 }

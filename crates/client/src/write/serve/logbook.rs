@@ -1,11 +1,11 @@
 //! Running posts in a state, and keeping its log. [`protocol::post`] decides.
 
-use layout::{PostLog, Slip, State};
+use layout::{Fingerprint, PostLog, Slip, State};
 use protocol::post::{Log, Receipt, Standing};
 use replica::Step;
 
 use crate::shared::Shared;
-use crate::update::{Change, Update};
+use crate::update::{Change, Needs, Update};
 use crate::write::call::{Call, Origin};
 use crate::write::posts::order::Outcome;
 
@@ -19,11 +19,15 @@ pub struct Logbook {
     seq: u64,
     /// Some call needs that state, be it only for its log.
     pub has_changed: bool,
+    /// It has a receipt for a put without a condition.
+    has_put: bool,
+    /// Its server has other calls in flight.
+    is_busy: bool,
 }
 
 impl Logbook {
     #[inline]
-    pub fn new(step: &Step, base: &State, acknowledged: &[(u64, u32)]) -> Logbook {
+    pub fn new(shared: &Shared, step: &Step, base: &State, acknowledged: &[(u64, u32)]) -> Logbook {
         let (context, seq) = (step.context(), base.rank.seq);
         let mut posts = base.posts.clone();
         if let Some(PostLog { log, .. }) = posts.as_deref_mut() {
@@ -32,7 +36,7 @@ impl Logbook {
             let age_s = |it: &Receipt<Slip>| now_s.wrapping_sub(it.body.second).cast_signed().unsigned_abs();
             log.forget(|it| seq > it.seq + KEPT_STATES_MIN && u64::from(age_s(it)) > kept_s.min(100));
         }
-        Logbook { posts, seq, has_changed: false }
+        Logbook { posts, seq, has_changed: false, has_put: false, is_busy: shared.is_busy() }
     }
 
     /// Runs a call that stands for a post, if that is due. Returns whether the call needs the next state.
@@ -57,12 +61,12 @@ impl Logbook {
         {
             return false;
         }
-        let receipts_max = PostLog::receipts_max(step.geometry());
+        let (receipts_max, Fingerprint(key)) = (PostLog::receipts_max(step.geometry()), call.keys[0].1);
         let is_due = posted.judge(step, self.seq, self.posts.as_deref()) == Standing::Due;
         if let Some(posts) =
             self.posts.as_mut().filter(|it| is_due && it.log.has_room(posted.post, receipts_max))
         {
-            let is_overtaken = posted.may_be_given_up && posts.log.has_overtaken(posted.post);
+            let is_overtaken = posted.may_be_given_up && posts.log.has_overtaken(posted.post, key);
             let runs = !posted.is_withdrawn()
                 && !is_overtaken
                 && !context.clock.now().has_passed(Some(posted.deadline_ms));
@@ -70,13 +74,21 @@ impl Logbook {
                 posted.note_outcome(Outcome::Declined);
             }
             if runs && update.has_overwritten() {
-                posts.log.note_overwrite(self.seq);
+                posts.log.note_overwrite(self.seq, |key| may_touch(call, key));
             }
-            posts.used_at_s = context.unix_s();
+            // Between idle servers a race is quicker for a lone put, and for those of which only one can hold. So those let the
+            // log grow old, and no sign is put up for an old log.
+            let is_second_put = call.needs == Needs::Nothing && std::mem::replace(&mut self.has_put, true);
+            if self.is_busy || !posted.is_put || is_second_put {
+                posts.used_at_s = context.unix_s();
+            }
             let outcome = posted.outcome().to_layout();
-            let slip = Slip { outcome, slot: posted.slot as u16, second: posts.used_at_s as u8 };
+            let slip = Slip { outcome, slot: posted.sender.0, second: context.unix_s() as u8 };
             posts.log.serve(self.seq, posted.post, slip);
             posted.note_served(slip, self.seq + 1);
+            if is_overtaken {
+                posts.log.tell_apart(key, receipts_max);
+            }
         } else if call.origin == Origin::Mail && !is_due {
             return false;
         }
@@ -87,9 +99,9 @@ impl Logbook {
 
     /// Comes after each call that is no post.
     #[inline]
-    pub fn note_run(&mut self, update: &Update) {
+    pub fn note_run(&mut self, update: &Update, call: &Call) {
         if let Some(posts) = self.posts.as_mut().filter(|_| update.has_overwritten()) {
-            posts.log.note_overwrite(self.seq);
+            posts.log.note_overwrite(self.seq, |key| may_touch(call, key));
         }
     }
 
@@ -102,4 +114,10 @@ impl Logbook {
         }
         self.posts.filter(|posts| !replica::register::is_spent(shared.context(), posts))
     }
+}
+
+/// A call that deals with intents may also move keys that it does not name.
+fn may_touch(call: &Call, key: u64) -> bool {
+    matches!(call.needs, Needs::Intents { .. } | Needs::AllNotes)
+        || call.keys.iter().any(|(_, named)| named.0 == key)
 }

@@ -2,6 +2,8 @@
 
 mod in_pair;
 
+use std::rc::Rc;
+
 use fabric::{Flush, Link, Ticket};
 use layout::{Entry, Head, Header, Parsed, PostLog, Slot, State, Summary, Tier, ViewHistory};
 use protocol::post::Log;
@@ -10,13 +12,15 @@ use smallvec::SmallVec;
 
 use super::Flat;
 use super::sequel::{Copying, Sequel};
+use crate::agreement::attest;
 use crate::agreement::twin::{Identity, Inquiry};
 use crate::agreement::write::{Proposal, is_stale};
 use crate::node::heap::Demand;
+use crate::node::lease::Lease;
 use crate::node::slowness::Delay;
 use crate::space::Earmark;
 use crate::step::Blobs;
-use crate::step::claim::Claims;
+use crate::step::claim::{Claims, meeting_places};
 use crate::step::cut;
 use crate::step::inherit::Legacy;
 use crate::step::place::{Staging, room_for_swap};
@@ -30,6 +34,9 @@ pub struct FlatWrite<'f, 'a> {
     flat: &'f mut Flat<'a>,
     /// `None` if the base has a successor already, so that it can only be answered from.
     next: Option<Rank>,
+    /// It has only two replicas, and no later look would let it race: the base's view is over or has lost its primary, or the third
+    /// is being rebuilt.
+    pub needs_step: bool,
     /// The primary and its followers, in the order of the swaps.
     order: [Replica; 3],
     holder: Replica,
@@ -78,6 +85,8 @@ impl<'a> Flat<'a> {
             None => (heard.followed(floor)?, heard.at_rest()),
             Some(pair) => (heard.followed_in_pair(floor)?, heard.at_rest_in_pair(pair.notes.promised())),
         };
+        let needs_step =
+            self.pair.is_some() && (heard.under_way_in_pair().is_none() || self.group.is_moving());
         self.rest_on(&heard, base, holder);
         let ([first, second], primary) = (self.group.followers(base.view), self.group.primary(base.view));
         let (order, summary) = ([primary, first, second], summaries[holder as usize]);
@@ -85,6 +94,7 @@ impl<'a> Flat<'a> {
         Some(FlatWrite {
             flat: self,
             next,
+            needs_step,
             order,
             holder,
             summary,
@@ -99,12 +109,12 @@ impl<'a> Flat<'a> {
 
     /// See [`Step::ask_claims`](crate::Step::ask_claims).
     pub fn ask_claims(&self) -> Claims {
-        Claims::ask(self.lease(self.meeting_place()).clone(), self.bucket)
+        Claims::ask(self.meeting_leases(), self.bucket)
     }
 
-    /// See [`Step::meeting_place`](crate::Step::meeting_place).
-    pub fn meeting_place(&self) -> Replica {
-        self.first_from(self.group.primary(Default::default()))
+    /// See [`Step::meeting_leases`](crate::Step::meeting_leases).
+    pub fn meeting_leases(&self) -> impl Iterator<Item = &'a Rc<Lease>> {
+        meeting_places(self.group, self.replicas()).map(|replica| self.lease(replica))
     }
 
     /// What a step can go on from.
@@ -142,10 +152,12 @@ impl<'a> FlatWrite<'_, 'a> {
         self.next
     }
 
-    /// Those whose records are needed before the race: the holder's, and the primary's for its swap.
+    /// Those whose records are needed before the race: the holder's, and the primary's for its swap. A step needs both of
+    /// a pair.
     #[inline]
     fn sources(&self) -> impl Iterator<Item = Replica> + use<> {
-        [self.holder(), self.order[0]].into_iter().take(if self.is_at_rest() { 2 } else { 1 })
+        let swapped = self.flat.first_from(self.order[0]);
+        [self.holder(), swapped].into_iter().take(if self.is_at_rest() || self.needs_step { 2 } else { 1 })
     }
 
     /// The replica whose record is believed.
@@ -271,7 +283,14 @@ impl<'a> FlatWrite<'_, 'a> {
 
     /// Swaps a state with these `entries` onto the primary, and copies it. The swap is sent in the first poll, and from then
     /// on the write may have happened. See [`Summary::blind`].
-    pub async fn race(&mut self, entries: SmallVec<[Entry; 2]>, blind: bool) -> Raced {
+    ///
+    /// In a pair `may_be_built_on` runs after the copy, for to secure the state then takes longer than all that came before.
+    pub async fn race(
+        &mut self,
+        entries: SmallVec<[Entry; 2]>,
+        blind: bool,
+        may_be_built_on: impl FnOnce(),
+    ) -> Raced {
         let (context, [primary, first, second]) = (&self.flat.node.context, self.order);
         // To give up on a swap costs far more than to give up on a look.
         self.flat.limit = Delay::Suspect;
@@ -309,7 +328,7 @@ impl<'a> FlatWrite<'_, 'a> {
             return Raced::Lost;
         }
         let mut copying = None;
-        if won.is_some() && self.copy(&state, &mut copying).await.is_some() {
+        if won.is_some() && self.copy(&state, &mut copying, may_be_built_on).await.is_some() {
             return Raced::Committed;
         }
         let (era, proposal) = (self.flat.era.clone(), Proposal { state, swap, earmarks });
@@ -347,9 +366,14 @@ impl<'a> FlatWrite<'_, 'a> {
 
     /// Copies a state that is durable on its primary to the followers, in [order](crate::agreement::twin). If that fails, `copying` has the
     /// copy that has not ended well.
-    async fn copy(&mut self, state: &State, copying: &mut Option<Copying>) -> Option<()> {
+    async fn copy(
+        &mut self,
+        state: &State,
+        copying: &mut Option<Copying>,
+        copied: impl FnOnce(),
+    ) -> Option<()> {
         if self.flat.pair.is_some() {
-            return Box::pin(self.copy_in_pair(state, copying)).await;
+            return Box::pin(self.copy_in_pair(state, copying, copied)).await;
         }
         let [_, first, second] = self.order;
         self.hear_record(second).await?;
@@ -359,7 +383,7 @@ impl<'a> FlatWrite<'_, 'a> {
         for follower in [first, second] {
             self.copy_to(follower, base, state, copying).await?;
         }
-        self.flat.era.secured.note(self.flat.bucket, state.rank, ReplicaSet::ALL);
+        attest::leave(self.flat.era, self.flat.bucket, state.rank, ReplicaSet::from(first).with(second));
         Some(())
     }
 
