@@ -51,6 +51,8 @@ The first columns are three runs of 4 s on a quiet machine, in the shape above. 
 - **A checksum behind the header, with no copy.** A reader knows a header's end only to a sixteenth, so it would read 800 bytes of a log of 13 KB.
 - **Making the shared get in a caller's future.** A caller that stops polling would hold up all others.
 - **Letting each waiting get go on alone after half of its time.** That was built first, for the sake of calls with short timeouts. A long queue then frees the whole crowd at once.
+- **One shared get at a time.** An independent test found that gets of a value of 100 KB then took twice as long, and were refused beside a dead box with round trips of 84 ms.
+  The next shared get now begins after a sixteenth of a call's time at the latest, which still bounds their rate.
 - **Bounding the gets in flight to a queued box.** The calls that still fail are nearly all writes of the hottest key, which such a bound does not reach.
 
 ## What stands in the way

@@ -24,6 +24,7 @@ pub struct Reading<'a> {
     front: Ticket,
     /// Of the end of its room, if an [`Excerpt`] may be there.
     tail: Option<Ticket>,
+    longer_tail: Option<Ticket>,
     /// Of a blob that has not come with the front.
     blob: Option<Ticket>,
     _room: Room<'a>,
@@ -64,7 +65,7 @@ impl<'a> Reading<'a> {
         let read = |address, length| read(shared, flat, replica, era, address, length);
         let front = read(extent.address, length);
         let tail = tail.map(|length| read(end_of(extent) - length as u64, length));
-        Some(Reading { shared, replica, extent, era, front, tail, blob: None, _room })
+        Some(Reading { shared, replica, extent, era, front, tail, longer_tail: None, blob: None, _room })
     }
 
     #[inline]
@@ -75,7 +76,7 @@ impl<'a> Reading<'a> {
     /// What `take` makes of the record's state, which has passed a checksum. It may lack its log.
     #[inline]
     pub async fn state<T>(&mut self, flat: &Flat<'_>, take: impl FnOnce(&State) -> Option<T>) -> Option<T> {
-        let mut tail = self.tail.clone();
+        let mut may_have_excerpt = self.tail.is_some();
         loop {
             let front = flat.answer(self.replica, &self.front).await?;
             let length = match &flat.parse(self.replica, front) {
@@ -83,8 +84,8 @@ impl<'a> Reading<'a> {
                 &Parsed::Longer(length) if length <= self.extent.bytes as usize => length,
                 _ => return None,
             };
-            if let Some(tail) = tail.take()
-                && let Some(header) = Box::pin(self.excerpt(flat, front, tail)).await
+            if std::mem::take(&mut may_have_excerpt)
+                && let Some(header) = Box::pin(self.excerpt(flat)).await
             {
                 return take(&header.state);
             }
@@ -92,13 +93,15 @@ impl<'a> Reading<'a> {
         }
     }
 
-    async fn excerpt(&self, flat: &Flat<'_>, front: &[u8], mut tail: Ticket) -> Option<Box<Header>> {
+    async fn excerpt(&mut self, flat: &Flat<'_>) -> Option<Box<Header>> {
+        let front = self.front.peek()?.ok()?;
         let excerpt = Excerpt::expected(front)?;
         loop {
-            match flat.parse_excerpt(self.replica, excerpt, front, flat.answer(self.replica, &tail).await?) {
+            let tail = flat.answer(self.replica, self.longer_tail.as_ref().or(self.tail.as_ref())?).await?;
+            match flat.parse_excerpt(self.replica, excerpt, front, tail) {
                 Parsed::Sound(header) => return Some(Box::new(header)),
                 Parsed::Longer(length) if length <= self.extent.bytes as usize => {
-                    tail = self.read(flat, end_of(self.extent) - length as u64, length);
+                    self.longer_tail = Some(self.read(flat, end_of(self.extent) - length as u64, length));
                 }
                 _ => return None,
             }

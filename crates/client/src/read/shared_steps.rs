@@ -2,7 +2,7 @@
 //!
 //! A step shares no read, and may copy a state. If each of a crowd took one, the queue on the links would send yet more gets
 //! into steps. So one get of a key takes its own, and all that come meanwhile wait for the next **shared get**. That begins after
-//! each of them and ends before any, so its outcome is right for each.
+//! each of them and ends before any, so its outcome is right for each. It begins when the one before has ended or has taken long.
 //!
 //! A task makes the shared gets, so no get waits for a caller that has stopped polling.
 
@@ -16,6 +16,9 @@ use futures::channel::oneshot::{self, Sender};
 
 use crate::error::Error;
 use crate::types::Found;
+
+/// So many shared gets may begin within a call's time, though none has ended.
+const OVERLAPS_MAX: u32 = 16;
 
 type Outcome = Result<Found, Error>;
 
@@ -74,7 +77,7 @@ impl SharedSteps {
     /// halfway beside a get with far more time, whose step waits longer for a silent box. If all did, a queue would free the crowd.
     pub async fn join(
         &self,
-        host: &(dyn Host + 'static),
+        host: &Rc<dyn Host>,
         (key, deadline): (&[u8], Time),
         get: impl AsyncFn(&[u8], Time) -> Outcome + 'static,
     ) -> Option<Outcome> {
@@ -86,7 +89,11 @@ impl SharedSteps {
             has_task
         });
         if !has_task {
-            host.spawn(Box::pin(self.clone().make_gets(Bytes::copy_from_slice(key), get)));
+            host.spawn(Box::pin(self.clone().make_gets(
+                host.clone(),
+                Bytes::copy_from_slice(key),
+                Rc::new(get),
+            )));
         }
         let time = deadline.saturating_sub(host.now());
         if let Some(outcome) = host.timeout(time / 2, &mut told).await {
@@ -97,7 +104,12 @@ impl SharedSteps {
         host.timeout(deadline.saturating_sub(host.now() + time / 16), told).await?.ok()
     }
 
-    async fn make_gets(self, key: Bytes, get: impl AsyncFn(&[u8], Time) -> Outcome) {
+    async fn make_gets(
+        self,
+        host: Rc<dyn Host>,
+        key: Bytes,
+        get: Rc<impl AsyncFn(&[u8], Time) -> Outcome + 'static>,
+    ) {
         loop {
             let waiters = self.change(&key, |crowd| {
                 let mut waiters = crowd.waiting.take().unwrap_or_default();
@@ -106,8 +118,13 @@ impl SharedSteps {
                 waiters
             });
             let Some(deadline) = waiters.iter().map(|it| it.deadline).max() else { return };
-            let outcome = get(&key, deadline).await;
-            waiters.into_iter().for_each(|it| _ = it.outcome.send(outcome.clone()));
+            let (key, get, (end, has_ended)) = (key.clone(), get.clone(), oneshot::channel());
+            host.spawn(Box::pin(async move {
+                let outcome = get(&key, deadline).await;
+                waiters.into_iter().for_each(|it| _ = it.outcome.send(outcome.clone()));
+                _ = end.send(());
+            }));
+            host.timeout(deadline.saturating_sub(host.now()) / OVERLAPS_MAX, has_ended).await;
         }
     }
 }

@@ -125,6 +125,22 @@ fn a_crowd_that_has_waited_long_still_shares_its_steps() {
     });
 }
 
+/// A look, and a shared get of three round trips. The one before would take up to three more.
+#[test]
+fn a_get_waits_only_a_small_part_of_its_time_for_the_shared_get_before() {
+    play_far_away(async |pool, reader, writer| {
+        said(writer.put("seat", vec![1; LARGE_BYTES]).await)?;
+        let reader = server_of(reader).with_timeout(ROUND_TRIP * 16);
+        stagger(pool, 100, ROUND_TRIP * 10, async || {
+            let began = pool.world.now();
+            holds(&reader, &[1; LARGE_BYTES]).await?;
+            let took = pool.world.now() - began;
+            require(took < ROUND_TRIP * 11 / 2, &format!("a get has taken {took:?}"))
+        })
+        .await
+    });
+}
+
 /// Each get must know the state's author, to secure it.
 #[test]
 fn gets_of_an_absent_key_beside_a_dead_box_read_no_log() {
@@ -148,13 +164,18 @@ fn gets_of_an_absent_key_beside_a_dead_box_read_no_log() {
 fn no_get_of_a_crowd_is_stale(value_bytes: usize) {
     play_far_away(async move |pool, reader, writer| {
         said(writer.put("seat", vec![0; value_bytes]).await)?;
-        lengthen_log(pool, &caller_of(reader), "seat", 20).await;
+        if value_bytes == SMALL_BYTES {
+            lengthen_log(pool, &caller_of(reader), "seat", 20).await;
+        }
+        // The writer is so near that a whole put fits into a get.
+        pool.network.distances.borrow_mut().insert(reader.process.name.clone(), ROUND_TRIP / 2);
+        pool.network.set_weather(Weather { is_steady: true, ..Weather::CALM });
         let (last_done, reader) = (Cell::new(0), server_of(reader));
         let puts = async {
             for number in 1..=12 {
                 said(writer.put("seat", vec![number; value_bytes]).await)?;
                 last_done.set(number);
-                pool.world.sleep(pool.world.dice.up_to(ROUND_TRIP * 2)).await;
+                pool.world.sleep(pool.world.dice.up_to(ROUND_TRIP * 12)).await;
             }
             Ok(())
         };
@@ -201,10 +222,16 @@ fn a_crowd_reads_each_state_of_a_contended_key_once() {
     play_far_away(async |pool, reader, writer| {
         said(writer.put("seat", vec![1; SMALL_BYTES]).await)?;
         lengthen_log(pool, &caller_of(reader), "seat", 20).await;
+        let (_, loner) = super::transactions::another_server(pool).await?;
+        let lone_bytes = tally(pool, &loner.process, heap_bytes_read);
+        holds(&loner.server, &[1; SMALL_BYTES]).await?;
         let bytes = tally(pool, &reader.process, heap_bytes_read);
         stagger(pool, 200, ROUND_TRIP * 6, async || holds(&server_of(reader), &[1; SMALL_BYTES]).await)
             .await?;
-        require(bytes.get() < SMALL_BYTES * 2, &format!("200 gets have read {} bytes", bytes.get()))
+        require(
+            bytes <= lone_bytes,
+            &format!("200 gets have read {} bytes, and one {}", bytes.get(), lone_bytes.get()),
+        )
     });
 }
 
