@@ -128,9 +128,13 @@ fn a_crowd_that_has_waited_long_still_shares_its_steps() {
 /// A look, and a shared get of three round trips. The one before would take up to three more.
 #[test]
 fn a_get_waits_only_a_small_part_of_its_time_for_the_shared_get_before() {
-    play_far_away(async |pool, reader, writer| {
+    play_far_away(async |pool, _, writer| {
         said(writer.put("seat", vec![1; LARGE_BYTES]).await)?;
-        let reader = server_of(reader).with_timeout(ROUND_TRIP * 16);
+        let mut uncached = pool.recipe.clone();
+        uncached.client.cache_bytes = 0;
+        let reader = pool.launch(Role::Server, &uncached);
+        pool.world.sleep(ms(1500)).await;
+        let reader = server_of(&reader).with_timeout(ROUND_TRIP * 16);
         stagger(pool, 100, ROUND_TRIP * 10, async || {
             let began = pool.world.now();
             holds(&reader, &[1; LARGE_BYTES]).await?;
