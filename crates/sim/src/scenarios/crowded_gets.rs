@@ -125,23 +125,34 @@ fn a_crowd_that_has_waited_long_still_shares_its_steps() {
     });
 }
 
-/// A look, and a shared get of three round trips. The one before would take up to three more.
+/// A get that shares takes one more look, and waits for a round trip. The shared get before would take up to three.
 #[test]
 fn a_get_waits_only_a_small_part_of_its_time_for_the_shared_get_before() {
-    play_far_away(async |pool, _, writer| {
-        said(writer.put("seat", vec![1; LARGE_BYTES]).await)?;
-        let mut uncached = pool.recipe.clone();
-        uncached.client.cache_bytes = 0;
-        let reader = pool.launch(Role::Server, &uncached);
-        pool.world.sleep(ms(1500)).await;
-        let reader = server_of(&reader).with_timeout(ROUND_TRIP * 16);
-        stagger(pool, 100, ROUND_TRIP * 10, async || {
+    let adjust = |recipe: &mut Recipe| {
+        super::sectors::roomy(recipe);
+        (recipe.card, recipe.on_disk, recipe.client.timing.tick) = (None, false, ms(1));
+    };
+    play_on(adjust, async |pool, Caller { server, .. }| {
+        said(server.put("seat", vec![1; LARGE_BYTES]).await)?;
+        [Role::Mender, Role::Meta].into_iter().for_each(|role| kill_all(pool, role));
+        pool.network.set_weather(Weather { is_steady: true, ..Weather::CALM });
+        pool.world.sleep(ms(300)).await;
+        let (round_trip, longest) = (Weather::CALM.delay * 2, Cell::new(Duration::ZERO));
+        let reader = server.with_timeout(round_trip * 16);
+        let get = async || {
             let began = pool.world.now();
             holds(&reader, &[1; LARGE_BYTES]).await?;
-            let took = pool.world.now() - began;
-            require(took < ROUND_TRIP * 11 / 2, &format!("a get has taken {took:?}"))
-        })
-        .await
+            longest.update(|it| it.max(pool.world.now() - began));
+            Ok(())
+        };
+        get().await?;
+        let alone = longest.get();
+        stagger(pool, 100, round_trip * 10, get).await?;
+        let in_crowd = longest.get();
+        require(
+            in_crowd < alone + round_trip * 5 / 2,
+            &format!("a get takes {in_crowd:?}, and {alone:?} alone"),
+        )
     });
 }
 
