@@ -131,6 +131,7 @@ fn a_get_waits_only_a_small_part_of_its_time_for_the_shared_get_before() {
     let adjust = |recipe: &mut Recipe| {
         super::sectors::roomy(recipe);
         (recipe.card, recipe.on_disk, recipe.client.timing.tick) = (None, false, ms(1));
+        recipe.client.calls_max = 1000;
     };
     play_on(adjust, async |pool, Caller { server, .. }| {
         said(server.put("seat", vec![1; LARGE_BYTES]).await)?;
