@@ -55,6 +55,8 @@ The first columns are three runs of 4 s on a quiet machine, in the shape above. 
   The next shared get now begins after a sixteenth of a call's time at the latest, which still bounds their rate.
 - **Bounding the gets in flight to a queued box.** The calls that still fail are nearly all writes of the hottest key, which such a bound does not reach.
 
+**A wrong guess.** On one pool in 40 a crowd read a record twice. That was blamed on two reads with one place in a table, which became a map. It was a long excerpt, whose second read no get kept for the others.
+
 ## What stands in the way
 
 Of 2.3 KB that a call reads among 400 simulated servers:
