@@ -259,7 +259,7 @@ impl Floor {
 }
 
 impl Takings {
-    fn calls(&self) -> usize {
+    pub fn calls(&self) -> usize {
         self.waits.values().map(Vec::len).sum()
     }
 
