@@ -49,7 +49,7 @@ The machine was shared with builds, and these are single runs. A run either tips
 | 8 increment | 14.1 (10) | 15.6 (10) | 12.9 to 22.4 (4 to 7) |
 | 32 put, which only the last column posts | 25.1 (12) | 16.1 (19) | 24.1 to 28.5 (5 to 11) |
 
-A poster first looks after three quarters of its least recent wait. No pause is longer than 1/128 of the timeout.
+A poster first looks after three quarters of its least recent wait. No pause and its look take longer than 1/128 of the timeout, so distant boxes get none.
 
 ## Wrong guesses
 
@@ -57,11 +57,15 @@ A poster first looks after three quarters of its least recent wait. No pause is 
 - *One rule for when to post suits all pools.* By the mean wait, twelve overloaded servers had 6.4% unknown outcomes, and not 3.9%. There a race is a real alternative, so they keep the cautious rule.
 - *The second board can be waited for like the first.* With one frame in ten late, 4.1% ended unknown. With one round trip at most it is 3.1%.
 - *A crowd of puts is better off without a log.* 300 servers then did 8 thousand a second, and 27 with it. Longer watches for being absorbed gained under a tenth (commit eed57689).
+- *A pause of 15 ms costs nothing.* With twelve overloaded servers and round trips of 10 ms it cost an eighth of the calls, and over six seeds 61 ended unknown. With the round trip counted in, 20 did.
+  With all posters of a small pool racing after a third of their time, as they used to, 7 did. ff6abfae had 5.
+- *Idle servers should post their puts in any pool.* Among 300 a get then took 6.6 to 7.1 exchanges, and not 5.9 to 6.3. So only those of a small pool wish for that reason.
 - *More puts should be posted, and fewer absorbed.* With 32 a state in place of 8, 300 servers did 15.5 thousand, against 21.9.
 
 ## What stands in the way
 
-- **The simulator's sale still has a few failed writes,** where the real processes had none: 38 and 12 of about 180,000 calls, on two seeds. Its slowest 1% of deletes take 1.7 s. They were not traced.
+- **The simulator's sale still has a few failed writes,** where the real processes had none: 38 and 12 of about 180,000 calls, on two seeds. Its slowest 1% of deletes take 1.7 s. They were not traced, but much of it is the cold start.
+  If the leases are counted ahead, a put wishes after its first loss, posting lasts a sixth longer and the server heeds claims only at every fourth state, four of five seeds have none, and one has 7. That was not tested further, and is not kept.
   To post a put at once when its server has a letter open, and not wait for it to be absorbed, gave 79 and 70.
 - **Links of 7 MB/s.** A round trip to the hottest box then takes 60 to 100 ms, so the deadline has some 25. A letter takes seven, and waits as long behind its server's last one. A put may first wait eight to be absorbed. About 700 writes still fail, a part of them unknown.
   It would take a second open letter for each server and bucket, or fewer calls in flight.

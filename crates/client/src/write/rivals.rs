@@ -288,7 +288,7 @@ fn wants_posts(shared: &Shared, bucket: Bucket, call: &Call) -> bool {
         && (is_increment
             || is_starving()
             // Each look of a server that has no other calls takes frames of its own, and a post needs the fewest.
-            || (!shared.is_busy() && shared.overtaking.is_crowded(bucket))
+            || (shared.outbox.company.was_small() && !shared.is_busy() && shared.overtaking.is_crowded(bucket))
             || (shared.outbox.company.is_large(&shared.node)
                 // A put needs no win once it is absorbed.
                 && (call.origin != Origin::Put || races - shared.combine_after_races >= PUT_RACES)))

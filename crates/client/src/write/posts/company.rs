@@ -18,19 +18,24 @@ const MANY_LASTS: Duration = Duration::from_secs(100);
 
 #[derive(Default)]
 pub struct Company {
-    is_large: Rc<Cell<bool>>,
+    is_large: Rc<Cell<Option<bool>>>,
     counted_at: Cell<Option<Time>>,
 }
 
 impl Company {
     /// By the last count, however old.
     pub fn was_large(&self) -> bool {
-        self.is_large.get()
+        self.is_large.get() == Some(true)
+    }
+
+    /// False before the first count.
+    pub fn was_small(&self) -> bool {
+        self.is_large.get() == Some(false)
     }
 
     /// By the last count. If that is old, it begins another. Any box will do for that, and those of a hot key are busy.
     pub fn is_large(&self, node: &Node) -> bool {
-        let (host, lasts) = (&node.context.host, if self.is_large.get() { MANY_LASTS } else { FEW_LASTS });
+        let (host, lasts) = (&node.context.host, if self.was_large() { MANY_LASTS } else { FEW_LASTS });
         if self.counted_at.get().is_none_or(|then| host.now() >= then + lasts) {
             self.counted_at.set(Some(host.now()));
             let (era, is_large) = (node.era(), self.is_large.clone());
@@ -39,10 +44,10 @@ impl Company {
                 if let Some(lease) = lease
                     && let Ok(holders) = board::holders(&lease.link).await
                 {
-                    is_large.set(holders.iter().filter(|it| it.pass.key != 0).count() > FEW_LEASES);
+                    is_large.set(Some(holders.iter().filter(|it| it.pass.key != 0).count() > FEW_LEASES));
                 }
             }));
         }
-        self.is_large.get()
+        self.was_large()
     }
 }
