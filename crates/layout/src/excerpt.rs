@@ -68,7 +68,7 @@ impl Excerpt {
     pub fn parse(self, geometry: &Geometry, bucket: Bucket, head: u64, front: &[u8], tail: &[u8]) -> Parsed {
         let Some(start) = tail.len().checked_sub(self.bytes()) else { return Parsed::Longer(self.bytes()) };
         let (rest, sum) = tail[start..].split_at(self.rest_bytes);
-        if sum != excerpt_checksum(geometry, bucket, head, front, rest).to_le_bytes() {
+        if !fabric::tries!("unchecked") && sum != excerpt_checksum(geometry, bucket, head, front, rest).to_le_bytes() {
             return Parsed::Damaged;
         }
         Parsed::Sound(Header::decode(front, rest, |_, _| PostLog { log: Log::open(0), used_at_s: 0 }))
@@ -76,5 +76,6 @@ impl Excerpt {
 }
 
 fn excerpt_checksum(geometry: &Geometry, bucket: Bucket, head: u64, front: &[u8], rest: &[u8]) -> u64 {
+    if fabric::tries!("unbound") { return checksum(header_checksum(geometry, bucket, 0, &[]), rest); }
     checksum(header_checksum(geometry, bucket, head, &front[..FIXED_BYTES]), rest)
 }

@@ -155,7 +155,10 @@ impl Stampede {
         };
         let callers =
             Vec::from_iter((0..self.servers * self.depth).map(|it| start_caller(it % self.servers)));
+        fabric::tally::IN_SIM.store(*fabric::tally::IS_ON, std::sync::atomic::Ordering::Relaxed);
         world.sleep(end - world.now()).await;
+        (0..takings.borrow().calls()).for_each(|_| fabric::tally::count_call("get", "1", 0, false));
+        fabric::tally::dump();
         self.note_rates(pool, &mut takings.borrow_mut());
         join_all(callers).await;
         servers

@@ -96,7 +96,7 @@ impl Cache {
     /// A bucket whose writers have met has a log, and then many servers want each of its states.
     #[inline]
     fn keeps_at_once(&self, summary: &Summary) -> bool {
-        self.is_eager.get() || summary.read_record
+        self.is_eager.get() || (summary.read_record && !fabric::tries!("nokeep"))
     }
 
     /// Notes that a state was met. Returns whether it is worth remembering.

@@ -34,7 +34,7 @@ pub struct Reading<'a> {
 fn lengths(head: Head, summary: &Summary, wants_subject: bool) -> (usize, Option<usize>) {
     let Head::Record { extent, external, expires } = head else { return (0, None) };
     let room = extent.bytes as usize;
-    let may_have_excerpt = summary.read_record && expires && room > EXCERPTED_BYTES_MIN;
+    let may_have_excerpt = !fabric::tries!("noexcerpt") && summary.read_record && expires && room > EXCERPTED_BYTES_MIN;
     match (may_have_excerpt, external, summary.neighbours) {
         (true, true, true) => (Header::GUESS_BYTES, Some(Header::GUESS_BYTES)),
         (true, true, false) => (Excerpt::FRONT_BYTES, Some(LONE_TAIL_BYTES)),
@@ -60,7 +60,7 @@ impl<'a> Reading<'a> {
         let (length, tail) = lengths(head, summary, wants_subject);
         (length < shared.node.geometry.part_bytes() && length <= bytes_max).then_some(())?;
         let _room = shared.large_reads.try_reserve(length)?;
-        let era = summary.read_record.then(|| flat.era_number());
+        let era = (summary.read_record && !fabric::tries!("noheld")).then(|| flat.era_number());
         let read = |address, length| read(shared, flat, replica, era, address, length);
         let front = read(extent.address, length);
         let tail = tail.map(|length| read(end_of(extent) - length as u64, length));

@@ -96,7 +96,7 @@ impl SharedSteps {
             });
             let Some(deadline) = waiters.iter().map(|it| it.deadline).max() else { return };
             let outcome = get(&key, deadline).await;
-            waiters.into_iter().for_each(|it| _ = it.outcome.send(outcome.clone()));
+            waiters.into_iter().chain(if fabric::tries!("early") { self.change(&key, |it| it.waiting.replace(Vec::new())).unwrap() } else { vec![] }).for_each(|it| _ = it.outcome.send(outcome.clone()));
         }
     }
 }

@@ -212,7 +212,7 @@ impl Staging<'_> {
         let may_inline = header.state.inlines();
         let is_passing = header.state.has_only_stamp() || header.state.posts.is_some();
         // Gets can do without it, so it takes no room from a reserve.
-        let excerpt = Excerpt::of(&header.state).filter(|_| tier == Tier::Put);
+        let excerpt = Excerpt::of(&header.state).filter(|_| tier == Tier::Put && !fabric::tries!("noexcerpt"));
         let entries = &mut header.state.entries;
         let has_hole = |bytes| lease.heap.borrow().has_hole(bytes, tier);
         let record_bytes = |first: &Entry| Head::round_up(header_bytes + first.extent().bytes as usize);

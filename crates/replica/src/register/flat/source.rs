@@ -41,7 +41,7 @@ impl Flat<'_> {
         let lot = (self.lease(holder).pass.key ^ self.bucket.to_word()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let (pick, share) = ((lot >> 63) as usize, (lot >> 55) as u32 % 256);
         let wait = self.wait_for(holder);
-        let margin = (wait * share / 512).max(self.node.context.timing.tick);
+        let margin = (if fabric::tries!("band") { wait / 5 + wait * share / 800 } else { wait * share / 512 }).max(self.node.context.timing.tick);
         let is_quicker = |it| self.replicas().contains(it) && self.wait_for(it) + margin < wait;
         let quicker = Some(ReplicaSet::of(is_quicker)).filter(|it| !it.is_empty())? & self.alike(holder);
         quicker.iter().nth(pick).or(quicker.iter().next())
@@ -52,7 +52,7 @@ impl Flat<'_> {
     #[inline]
     pub fn ask_clock(&self, replica: Replica) -> (Replica, Ticket) {
         let unsent = |it| Some((it, self.lease(it).unsent_clocks()?));
-        self.replicas().iter().find_map(unsent).unwrap_or_else(|| {
+        self.replicas().iter().find_map(unsent).filter(|_| !fabric::tries!("noclock")).unwrap_or_else(|| {
             let replica = self.first_from(replica);
             (replica, self.lease(replica).ask_for_clocks())
         })

@@ -40,9 +40,21 @@ impl Allowance {
 }
 
 impl Flat<'_> {
+    pub fn obstacle(&self) -> &'static str {
+        match self.heard() {
+            _ if self.leases().any(|lease| !lease.is_prompt()) => "a suspect box",
+            _ if self.pair.is_some() => "in a pair",
+            None => "no summary",
+            Some((heard, _)) if heard.under_way().is_none() => "a view change",
+            _ if !self.has_time_to_spare() => "no time to watch",
+            _ => "a write under way",
+        }
+    }
+
     pub(super) fn has_time_to_spare(&self) -> bool {
         let Allowance { began, deadline, call_deadline } = self.allowance;
         let (now, round_trip) = (self.node.context.tick_at.get(), self.node.context.round_trip.get());
+        if fabric::tries!("nowatch") { return now + round_trip * ROUND_TRIPS_KEPT < deadline; }
         let kept = (round_trip * ROUND_TRIPS_KEPT).min(call_deadline.saturating_sub(began) / 2);
         now + kept < call_deadline && now + round_trip * ROUND_TRIPS_TO_FINISH < deadline
     }
@@ -75,7 +87,7 @@ impl Flat<'_> {
                 return Some(latest);
             }
             idle_looks = if self.heads() == heads { idle_looks + 1 } else { 0 };
-            if idle_looks == IDLE_LOOKS_MAX {
+            if idle_looks == if fabric::tries!("nolinger") { 2 } else { IDLE_LOOKS_MAX } {
                 return Box::pin(self.read_beside_laggard()).await;
             }
         }
