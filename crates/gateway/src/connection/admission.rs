@@ -42,6 +42,10 @@ impl Admission {
         Admission { waited, ..Admission::default() }
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.ticket.as_ref().is_some_and(|ticket| !ticket.has_place())
+    }
+
     pub fn leave(&mut self) {
         self.ticket = None;
     }

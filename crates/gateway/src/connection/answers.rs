@@ -48,10 +48,9 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         let has_changed_nothing =
             |reply: &Reply| reply.is_unavailable() || (turn.may_block && *reply == Reply::NilArray);
         self.intake.has_written |= turn_wrote && !replies.iter().all(has_changed_nothing);
-        self.intake.has_ever_written |=
-            self.intake.has_written || (turn_wrote && self.pipeline.has_run_ahead());
+        self.intake.has_ever_written |= self.intake.has_written;
         // As far as can be told, nothing is applied twice if all of the pipeline is sent again.
-        let may_be_sent_again = !had_written && !self.intake.has_written && !self.pipeline.has_run_ahead();
+        let may_be_sent_again = !had_written && !self.intake.has_written && !self.pipeline.has_write_ahead();
         let is_alone = turn.is_last
             && self.intake.backlog.is_empty()
             && self.intake.input.is_between_requests()

@@ -40,6 +40,8 @@ pub const QUIET_TIME: Duration = Duration::from_millis(500);
 pub const ONE_PIECE_BYTES: u64 = 6000;
 /// Redis reads this much at once, and runs it before it can notice a close.
 const SHORT_PIPELINE_BYTES: u64 = 16 << 10;
+/// Beside turns that overlap, the input takes whatever comes until it has this much.
+const PROMPT_BYTES_MAX: usize = 64 << 10;
 
 /// How far a client has taken its replies.
 #[derive(Clone, Copy)]
@@ -282,6 +284,25 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             self.failure = self.read_on(replies).await.err();
         }
         std::future::pending().await
+    }
+
+    /// The same, but it ends after one read. If new commands `may_begin`, that is made as soon as they come.
+    pub async fn read_beside_turn(&mut self, replies: Replies, may_begin: bool) {
+        let is_prompt =
+            may_begin && self.backlog.is_empty() && self.input.unparsed_bytes() < PROMPT_BYTES_MAX;
+        if self.failure.is_some() {
+            std::future::pending().await
+        } else if is_prompt && !self.input.is_closed {
+            self.failure = self.input.read().await.err();
+            self.byte_arrivals.note(self.input.received_bytes, self.worker.now());
+        } else {
+            self.failure = self.read_on(replies).await.err();
+        }
+    }
+
+    /// Whether no more commands will come than are here.
+    pub fn has_ended(&self) -> bool {
+        self.input.ended || self.failure.is_some()
     }
 
     /// The error that reading ahead has met, if any.

@@ -48,6 +48,15 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         Ok(is_short)
     }
 
+    /// The same while calls run, which must not wait for it.
+    pub(super) fn declare(&mut self) {
+        let holdings = self.holdings();
+        self.session.store.account.set(holdings);
+        if self.session.store.account.has_room() {
+            self.output.release();
+        }
+    }
+
     async fn wait_for_room(&mut self) -> io::Result<()> {
         let Store { worker, account, .. } = &self.session.store;
         let (worker, account) = (worker.clone(), account.clone());

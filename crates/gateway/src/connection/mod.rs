@@ -14,6 +14,7 @@ pub(crate) mod input;
 pub(crate) mod intake;
 mod memory;
 pub(crate) mod output;
+mod overlap;
 mod parking;
 mod pause;
 mod plain;
@@ -291,6 +292,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
     /// Refuses all that has come and has not begun, and what follows until those refusals have had their turn.
     fn refuse_rest(&mut self, refusal: Reply) {
         self.intake.backlog.refuse_all(self.pipeline.refuse_after(0));
+        self.pipeline.refuse_in_place(&refusal);
         self.intake.shelve();
         self.refusal = self.intake.backlog.is_refusing().then_some(refusal);
     }
@@ -335,6 +337,7 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
             replies = self.pipeline.turn(&mut self.session) => replies,
             never = write_when_due => never,
         };
+        let Some(replies) = replies else { return Box::pin(self.overlap()).await };
         let began_at = std::mem::replace(&mut self.now, worker.now());
         self.session.store.caller.wait().note_reply(self.now);
         let has_failed = is_tried && replies.iter().any(Reply::is_unavailable_or_unknown);

@@ -45,7 +45,6 @@ impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> Connection<R, W> {
         if outcome.is_none() || worker.has_resumed_after(self.reviewed_at) {
             self.intake.shelve();
             self.refuse_rest(UNREADABLE);
-            self.pipeline.refuse_in_place(&UNREADABLE);
         }
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod get_batch;
 pub(crate) mod helper_job;
 pub(crate) mod key_search;
 pub(crate) mod many_gets;
+mod one_string;
 pub(crate) mod pipeline;
 pub(crate) mod read_batch;
 pub(crate) mod script_batch;
@@ -21,11 +22,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::internal::Sight;
-use client::{Error, Expiry, Increment, ValueKind};
+use client::{Error, Increment, ValueKind};
 use fabric::Time;
 
 use smallvec::SmallVec;
 
+use self::one_string::Start;
 use crate::commands::{Request, needs_of, strings};
 use crate::draft::Draft;
 use crate::resp::reply::{Answer, Reply};
@@ -114,16 +116,22 @@ pub async fn script(store: &Store, request: &Request, waited_since: Option<Time>
 pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Vec<Reply> {
     let goes_on = |replies: &Vec<Reply>| {
         replies.is_empty()
-            || (replies.footprint_bytes() < bytes_max && !store.is_turn_long() && !store.account.is_evicted())
+            || (pipeline::by_tag::tune("ONE", 1) == 0 && replies.footprint_bytes() < bytes_max && !store.is_turn_long() && !store.account.is_evicted())
     };
     let mut replies = Vec::with_capacity(requests.len());
     while requests.len() - replies.len() > 1 && goes_on(&replies) {
         let (rest, began_at) = (&requests[replies.len()..], store.worker.now());
-        let leading = if are_gets_and_sets(rest) && !store.worker.shared.mesh.events().are_on() {
-            Box::pin(gets_and_sets(store, rest, bytes_max)).await
-        } else {
-            Box::pin(in_one_update(store, rest)).await
+        let (mut tried_count, key) = (rest.len(), &rest[0].words[1]);
+        let mut nm = "";//TEMP
+        let leading = match if pipeline::by_tag::tune("PLAIN", 1) == 1 || rest.iter().all(|it| it.command.name == "get") { one_string::start(store, rest) } else { Start::Update(rest.len()) } {
+            Start::Gets(count) => {nm="gets"; Box::pin(one_string::gets(store, key, count, bytes_max)).await},
+            Start::Put(put) => {nm="fput"; Box::pin(put.make(store, key)).await},
+            Start::Update(count) => {
+                tried_count = count; nm = "update";
+                Box::pin(in_one_update(store, &rest[..count])).await
+            }
         };
+        client::tl(nm, (store.worker.now() - began_at).as_secs_f64() * 1e3); //TEMP
         match leading {
             // The first is a script that is slow, or uses other keys.
             Ok(leading) if leading.is_empty() => {
@@ -132,7 +140,9 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
             Ok(leading) => replies.extend(leading),
             // The pool did not answer, and would not answer the rest either.
             Err(error) if error.is_unavailable_or_unknown() => {
-                replies.extend(rest.iter().map(|request| error_of_fold(request, &error)))
+                replies.extend(rest[..tried_count].iter().map(|request| error_of_fold(request, &error)));
+                let refusal = if error.is_unknown() { Error::Unavailable.into() } else { error };
+                replies.resize(requests.len(), refusal);
             }
             // Nothing was applied, and perhaps only one command is to blame: a full pool still takes a DEL.
             Err(_) => break,
@@ -141,7 +151,9 @@ pub async fn folded(store: &Store, requests: &[Request], bytes_max: usize) -> Ve
     while let Some(request) = requests.get(replies.len())
         && goes_on(&replies)
     {
+        let began_at = store.worker.now(); //TEMP
         replies.push(Reply::of(alone(store, request).await));
+        client::tl(if request.command.name == "set" { if request.words[3..].iter().any(|w| &w[..] == b"NX") { "setnx" } else if request.words[3..].iter().any(|w| &w[..] == b"IFEQ") { "cas" } else { "set" } } else { request.command.name }, (store.worker.now() - began_at).as_secs_f64() * 1e3); //TEMP
     }
     replies
 }
@@ -170,37 +182,6 @@ async fn in_one_update(store: &Store, requests: &[Request]) -> Result<Vec<Reply>
         replies
     };
     store.update(needs_of(requests), requests.iter().flat_map(Request::keys), apply_leading).await
-}
-
-fn are_gets_and_sets(requests: &[Request]) -> bool {
-    requests.iter().all(|Request { command, words, .. }| {
-        matches!((command.name, words.len()), ("get", 2) | ("set", 3)) && words[1] == requests[0].words[1]
-    })
-}
-
-/// Answers one or more of the first commands, which are GETs and bare SETs of one key. Those need no update,
-/// which on a hot key would race with every other server. The GETs before the first SET share a get. From that
-/// SET on, all take effect together with a put of the last value.
-async fn gets_and_sets(store: &Store, requests: &[Request], bytes_max: usize) -> Result<Vec<Reply>, Reply> {
-    let key = &requests[0].words[1];
-    let value_set_by = |request: &Request| request.words.get(2).cloned();
-    let leading_gets = requests.iter().take_while(|request| value_set_by(request).is_none()).count();
-    if leading_gets > 0 {
-        let reply = Reply::from(store.find(key).await?.item());
-        let fitting = bytes_max.div_ceil(reply.footprint_bytes());
-        return Ok(vec![reply; leading_gets.min(fitting)]);
-    }
-    let last_value = requests.iter().rev().find_map(value_set_by).expect("the first is a SET");
-    store.put(key, last_value, Expiry::Never).await?;
-    let mut current = Reply::Nil;
-    let reply_to = |request| match value_set_by(request) {
-        Some(value) => {
-            current = Reply::Bulk(value);
-            Reply::OK
-        }
-        None => current.clone(),
-    };
-    Ok(requests.iter().map(reply_to).collect())
 }
 
 /// The reply to a read of one key, and where it was found.

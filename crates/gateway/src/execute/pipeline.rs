@@ -14,8 +14,10 @@
 //!
 //! Otherwise writes on different tags never overlap: a write may be seen as soon as it is sent. `journal/pipelines.md` has the costs.
 //!
-//! Under [`Order::Key`] the folds of several tags share a turn, but only of commands that [keep to their tag](Waiting::sole_key).
+//! Under [`Order::Key`] the commands that [keep to their tag](Waiting::sole_key) take turns [`by_tag`].
 //! Some may then have run ahead of the first. Any other command begins once all before it have ended, and none behind it has begun.
+
+pub mod by_tag;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -23,9 +25,9 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use client::HashSlot;
 use client::internal::Watermark;
 use fabric::Time;
-use futures::future::join_all;
 use smallvec::SmallVec;
 
 use crate::args::Order;
@@ -83,6 +85,10 @@ struct Waiting {
     key_at: Option<u32>,
     is_timeless_read: bool,
     watermark: Cell<Option<Watermark>>,
+    /// That of its sole key, once [`by_tag`] has asked.
+    hash_slot: Option<HashSlot>,
+    /// A [`by_tag::Fold`] has its request.
+    is_running: bool,
 }
 
 impl Waiting {
@@ -90,7 +96,14 @@ impl Waiting {
         let valid = request.as_ref().ok();
         let key_at = valid.and_then(|it| it.words.element_offset(it.only_key()?)).map(|place| place as u32);
         let is_timeless_read = valid.is_some_and(Request::is_timeless_read);
-        Waiting { request, key_at, is_timeless_read, watermark: Cell::new(None) }
+        Waiting {
+            request,
+            key_at,
+            is_timeless_read,
+            watermark: Cell::new(None),
+            hash_slot: None,
+            is_running: false,
+        }
     }
 
     fn only_key(&self) -> Option<&Bytes> {
@@ -125,6 +138,7 @@ struct Arrival {
     came_at: Time,
     label: Label,
     bytes: usize,
+    t: (Time, Time, usize), //TEMP
 }
 
 pub struct Pipeline {
@@ -140,8 +154,11 @@ pub struct Pipeline {
     overdue_since: Time,
     transaction: Transaction,
     pace: Pace,
-    /// Under [`Order::Key`], some of this many first commands have run already.
+    /// Under [`Order::Key`], some of this many first commands have begun already.
     begun_count: usize,
+    finished_count: usize,
+    /// How many replies have come [`by_tag`] since the window was last fitted, and their bytes.
+    since_widening: (usize, usize),
     /// The last batch of reads had no room for its first value, so that read now runs by itself.
     is_cramped: bool,
     /// Whether it has ever been given a command that writes. Until then, all may be sent twice without harm.
@@ -163,6 +180,8 @@ impl Pipeline {
             transaction: Transaction::default(),
             pace: Pace::default(),
             begun_count: 0,
+            finished_count: 0,
+            since_widening: (0, 0),
             is_cramped: false,
             has_had_write: false,
             has_functions: false,
@@ -193,12 +212,15 @@ impl Pipeline {
 
     /// Whether the next turn may apply a write. To queue one in a transaction is not that.
     pub fn will_write(&self) -> bool {
-        let Some(Ok(first)) = self.waiting.front().map(|first| &first.request) else { return false };
+        let has_write = || self.arrivals.iter().any(|arrival| arrival.writes == Some(true));
+        let Some(Ok(first)) = self.waiting.front().map(|first| &first.request) else {
+            return self.waiting.front().is_some_and(|first| first.is_running) && has_write();
+        };
         self.overdue_count == 0
             && match first.command.action {
                 Action::Exec => self.transaction.queued().iter().any(|it| it.writes() == Some(true)),
                 _ if self.transaction.is_open() || first.writes().is_none() => false,
-                _ => self.arrivals.iter().any(|arrival| arrival.writes == Some(true)),
+                _ => has_write(),
             }
     }
 
@@ -322,7 +344,7 @@ impl Pipeline {
             self.overdue_count = self.waiting.len() + 1;
         }
         let label = request.as_ref().map_or(Label::INVALID, Request::label);
-        self.arrivals.push_back(Arrival { writes, at: now, came_at, label, bytes });
+        self.arrivals.push_back(Arrival { writes, at: now, came_at, label, bytes, t: Default::default() });
         self.waiting.push_back(Waiting::new(request));
     }
 
@@ -422,18 +444,22 @@ impl Pipeline {
     }
 
     /// Runs some of the first commands, and returns their replies in order. Each must be [finished](Pipeline::finish).
-    pub async fn turn(&mut self, session: &mut Session) -> Vec<Reply> {
+    /// `None` if they are to run [`by_tag`] instead.
+    pub async fn turn(&mut self, session: &mut Session) -> Option<Vec<Reply>> {
         if self.has_functions || session.tracking.is_some() {
             Box::pin(self.prepare(session)).await;
         }
         if session.store.doubts_events() && self.may_use_events() {
             Box::pin(session.store.learn_events()).await;
         }
+        let is_ordinary = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
+        let goes_to_pool = is_ordinary && session.refused_switches.is_empty();
+        if goes_to_pool && session.shared().order == Order::Key && self.waiting[0].sole_key().is_some() {
+            return None;
+        }
         let (busy, may_block) = (&session.store.worker.busy, self.may_next_block());
         self.window = self.window.min(window_beside(busy));
         let _busy = (!may_block).then(|| busy.clone());
-        let is_ordinary = session.authenticated && !self.transaction.is_open() && !session.is_subscriber();
-        let goes_to_pool = is_ordinary && session.refused_switches.is_empty();
         let runs_alone = !goes_to_pool || self.waiting[0].only_key().is_none();
         let spare_calls = if std::mem::take(&mut self.is_cramped) || runs_alone {
             0
@@ -462,8 +488,6 @@ impl Pipeline {
                 Err(reply) if self.begun_count > 0 => reply,
                 request => Reply::of(Box::pin(dispatch::run(session, &mut self.transaction, request)).await),
             }]
-        } else if session.shared().order == Order::Key && self.waiting[0].sole_key().is_some() {
-            Box::pin(self.fold_each_tag(&session.store)).await
         } else if let count @ 1.. = self.leading_writes(&session.store) {
             let requests = Vec::from_iter(self.take(count));
             let replies = Box::pin(write_batch::run(&session.store, &requests, &mut self.pace)).await;
@@ -482,9 +506,13 @@ impl Pipeline {
             }
         };
         self.pace.note_replies(replies.len());
-        self.overdue_count = self.overdue_count.saturating_sub(replies.len());
-        self.begun_count = self.begun_count.saturating_sub(replies.len());
-        replies
+        self.note_answered(replies.len());
+        Some(replies)
+    }
+
+    fn note_answered(&mut self, count: usize) {
+        self.overdue_count = self.overdue_count.saturating_sub(count);
+        self.begun_count = self.begun_count.saturating_sub(count);
     }
 
     /// Finds the functions that a turn may call, and has the keys tracked that it may read.
@@ -534,12 +562,14 @@ impl Pipeline {
     pub fn finish(&mut self, reply: Reply) -> Done {
         let arrival = self.arrivals.pop_front().expect("a reply has a command");
         self.held_bytes -= arrival.bytes;
+        self.finished_count = self.finished_count.wrapping_add(1);
         Done { reply, writes: arrival.writes, arrived_at: arrival.at, label: arrival.label }
     }
 
-    /// Whether a command that waits has run already.
-    pub fn has_run_ahead(&self) -> bool {
-        self.begun_count > 0
+    /// Whether a write that waits may have begun already.
+    pub fn has_write_ahead(&self) -> bool {
+        let of_waiting = self.arrivals.iter().skip(self.arrivals.len() - self.waiting.len());
+        self.begun_count > 0 && of_waiting.take(self.begun_count).any(|arrival| arrival.writes == Some(true))
     }
 
     /// Up to `count` of the first commands. Those that are overdue never share a turn with those that are not.
@@ -666,46 +696,13 @@ impl Pipeline {
         replies
     }
 
-    /// A turn under [`Order::Key`]: one fold for each tag, all at once. If one ends early, the replies behind its
-    /// next command wait in their commands' places.
-    async fn fold_each_tag(&mut self, store: &Store) -> Vec<Reply> {
-        let groups = execute::group_by_tag(self.candidates(self.calls_max).map_while(Waiting::sole_key));
-        let count = groups.iter().map(execute::Group::len).sum();
-        let mut requests: Vec<_> = self.take(count).map(Some).collect();
-        let bytes_max = store.turn_reply_bytes_max();
-        let folds = groups.iter().map(|group| {
-            let requests = Vec::from_iter(group.iter().filter_map(|&at| requests[at].take()));
-            async move {
-                let replies = execute::folded(store, &requests, bytes_max).await;
-                let left_over = requests.into_iter().skip(replies.len());
-                replies.into_iter().map(Err).chain(left_over.map(Ok))
-            }
-        });
-        let mut outcomes = vec![Err(Reply::Nil); count];
-        for (&position, outcome) in groups.iter().flatten().zip(join_all(folds).await.into_iter().flatten()) {
-            outcomes[position] = outcome;
-        }
-        let answered = outcomes.iter().take_while(|outcome| outcome.is_err()).count();
-        for (position, outcome) in (answered..count).zip(outcomes.drain(answered..)).rev() {
-            let bytes = bytes_of(&outcome);
-            self.held_bytes =
-                self.held_bytes + bytes - std::mem::replace(&mut self.arrivals[position].bytes, bytes);
-            if outcome.is_err() {
-                self.begun_count = self.begun_count.max(position + 1);
-            }
-            self.waiting.push_front(Waiting::new(outcome));
-        }
-        let replies = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
-        if answered == self.window {
-            self.widen(&replies);
-        }
-        replies
-    }
-
     /// After a whole window has been answered: doubles it, as far as the size of these replies allows.
     fn widen(&mut self, replies: &[Reply]) {
-        let fitting = replies.len() * TURN_BYTES / replies.iter().map(Reply::footprint_bytes).sum::<usize>();
-        self.window = fitting.min(2 * self.window).clamp(WINDOW_MIN, COMMANDS_MAX);
+        self.fit_window(replies.len(), replies.iter().map(Reply::footprint_bytes).sum());
+    }
+
+    fn fit_window(&mut self, replies: usize, bytes: usize) {
+        self.window = (replies * TURN_BYTES / bytes).min(2 * self.window).clamp(WINDOW_MIN, COMMANDS_MAX);
     }
 }
 

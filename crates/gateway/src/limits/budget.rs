@@ -66,10 +66,20 @@ impl Holdings {
     }
 }
 
+/// What calls have declared.
+#[derive(Clone, Copy, Default)]
+struct Charges {
+    owed_bytes: usize,
+    other_bytes: usize,
+}
+
 #[derive(Default)]
 struct Holder {
     holdings: Cell<Holdings>,
+    /// The part of that which folds that still run have charged for.
+    in_folds: Cell<Charges>,
     evicted: Cell<bool>,
+    eviction: Notify,
     task: Rc<Task>,
 }
 
@@ -81,6 +91,8 @@ pub struct Account {
     id: u64,
     holder: Rc<Holder>,
     budget: Rc<Budget>,
+    /// Present in the account [of a fold](Account::for_fold).
+    own: Option<Cell<Charges>>,
 }
 
 impl Budget {
@@ -97,7 +109,7 @@ impl Budget {
     }
 
     pub fn open(self: &Rc<Self>, id: u64, task: Rc<Task>) -> Account {
-        Account { id, holder: Rc::new(Holder { task, ..Holder::default() }), budget: self.clone() }
+        Account { id, holder: Rc::new(Holder { task, ..Holder::default() }), budget: self.clone(), own: None }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -152,13 +164,43 @@ impl Budget {
         let Some(holder) = self.evictable.borrow_mut().remove(&id) else { return };
         holder.evicted.set(true);
         holder.task.wake();
+        holder.eviction.notify_waiters();
         self.evicted_bytes.update(|total| total + holder.holdings.get().loose_bytes());
     }
 }
 
 impl Account {
-    /// Declares all that the connection holds now.
-    pub fn set(&self, holdings: Holdings) {
+    /// The same account for calls that run on while their connection declares its holdings. What is charged to this one
+    /// counts until the first [`Account::set`] after it has been dropped.
+    pub fn for_fold(&self) -> Account {
+        Account {
+            id: self.id,
+            holder: self.holder.clone(),
+            budget: self.budget.clone(),
+            own: Some(Cell::default()),
+        }
+    }
+
+    /// Declares all that the connection holds now, apart from its folds.
+    pub fn set(&self, mut holdings: Holdings) {
+        let in_folds = self.holder.in_folds.get();
+        holdings.owed_bytes += in_folds.owed_bytes;
+        holdings.other_bytes += in_folds.other_bytes;
+        self.amend(holdings);
+    }
+
+    fn change_own(&self, change: impl FnOnce(&mut Charges)) {
+        let Some(own) = &self.own else { return };
+        let (before, mut after) = (own.get(), own.get());
+        change(&mut after);
+        own.set(after);
+        self.holder.in_folds.update(|all| Charges {
+            owed_bytes: all.owed_bytes - before.owed_bytes + after.owed_bytes,
+            other_bytes: all.other_bytes - before.other_bytes + after.other_bytes,
+        });
+    }
+
+    fn amend(&self, holdings: Holdings) {
         if !self.is_evicted() {
             self.record(holdings);
         }
@@ -184,22 +226,25 @@ impl Account {
 
     /// Declares the input alone.
     pub fn set_input(&self, input_bytes: usize) {
-        self.set(Holdings { input_bytes, ..self.holdings() });
+        self.amend(Holdings { input_bytes, ..self.holdings() });
     }
 
     /// Declares more, until the next [`Account::set`]. After an error the memory must not be made or kept.
     pub fn charge(&self, bytes: usize) -> Result<(), Evicted> {
-        self.set(Holdings { other_bytes: self.holdings().other_bytes + bytes, ..self.holdings() });
+        self.change_own(|own| own.other_bytes += bytes);
+        self.amend(Holdings { other_bytes: self.holdings().other_bytes + bytes, ..self.holdings() });
         if self.is_evicted() { Err(Evicted) } else { Ok(()) }
     }
 
     /// Declares the reply to a write, until the next [`Account::set`].
     pub fn owe(&self, bytes: usize) {
+        self.change_own(|own| own.owed_bytes += bytes);
         self.record(Holdings { owed_bytes: self.holdings().owed_bytes + bytes, ..self.holdings() });
     }
 
     pub fn refund(&self, bytes: usize) {
-        self.set(Holdings {
+        self.change_own(|own| own.other_bytes = own.other_bytes.saturating_sub(bytes));
+        self.amend(Holdings {
             other_bytes: self.holdings().other_bytes.saturating_sub(bytes),
             ..self.holdings()
         });
@@ -216,6 +261,13 @@ impl Account {
 
     pub async fn eviction(&self) {
         until(|| self.is_evicted()).await;
+    }
+
+    /// The same for a future that is not polled whenever its task is.
+    pub async fn eviction_in_fold(&self) {
+        while !self.is_evicted() {
+            self.holder.eviction.notified().await;
+        }
     }
 
     /// Evicts it, unless it is within its reserve.
@@ -263,7 +315,10 @@ impl Account {
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.readmit(Holdings::default());
+        match self.own {
+            Some(_) => self.change_own(|own| *own = Charges::default()),
+            None => self.readmit(Holdings::default()),
+        }
     }
 }
 

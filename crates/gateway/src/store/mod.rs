@@ -180,7 +180,9 @@ pub struct Store {
     lost_time: Cell<Duration>,
     /// Present while the running commands are overdue: since when they have been.
     overdue_since: Cell<Option<Time>>,
-    pub declines: Declines,
+    pub declines: Rc<Declines>,
+    /// What this turn has spent on gets that were declined.
+    declined_time: Cell<Duration>,
 }
 
 impl Store {
@@ -197,8 +199,37 @@ impl Store {
             calls_until: Cell::new(None),
             lost_time: Cell::default(),
             overdue_since: Cell::new(None),
-            declines: Declines::default(),
+            declines: Rc::default(),
+            declined_time: Cell::default(),
         }
+    }
+
+    /// For a part of the present turn that goes on while later turns begin.
+    pub fn for_fold(&self) -> Store {
+        Store {
+            worker: self.worker.clone(),
+            task: self.task.clone(),
+            caller: self.caller.clone(),
+            account: Rc::new(self.account.for_fold()),
+            turn_began_at: self.turn_began_at.clone(),
+            turn_waited: self.turn_waited.clone(),
+            turn_wrote: Cell::new(false),
+            walk_until: Cell::new(None),
+            calls_until: self.calls_until.clone(),
+            lost_time: Cell::default(),
+            overdue_since: self.overdue_since.clone(),
+            declines: self.declines.clone(),
+            declined_time: self.declined_time.clone(),
+        }
+    }
+
+    /// Makes the present turn one with that of a `fold`, so that [its end](Store::end_turn) counts the time of both.
+    pub fn reach_back_to(&self, fold: &Store) {
+        if fold.turn_began_at.get() < self.turn_began_at.get() {
+            self.turn_began_at.set(fold.turn_began_at.get());
+            self.turn_waited.set(fold.turn_waited.get());
+        }
+        self.overdue_since.update(|since| since.or(fold.overdue_since.get()));
     }
 
     pub fn begin_turn(&self, now: Time, waited: Duration, overdue_since: Option<Time>) {
@@ -208,6 +239,7 @@ impl Store {
         self.calls_until.set(None);
         self.overdue_since.set(overdue_since);
         self.declines.begin_turn();
+        self.declined_time.take();
     }
 
     /// Then a turn that has a reply begins no further call.
@@ -239,7 +271,7 @@ impl Store {
     }
 
     /// Calls end a little before their timeout, so this allows less.
-    fn is_slow(&self, now: Time, lost_before: Duration) -> bool {
+    pub fn is_slow(&self, now: Time, lost_before: Duration) -> bool {
         lost_before + self.turn_waited.get() + (now - self.turn_began_at.get()) >= self.worker.timeout * 3 / 4
     }
 
@@ -271,7 +303,10 @@ impl Store {
         {
             return Ok(seen.found);
         }
-        Ok(Box::pin(self.find_and(key, |_, _| ())).await?.0)
+        let t = self.worker.now(); //TEMP
+        let r = Box::pin(self.find_and(key, |_, _| ())).await; //TEMP
+        client::tl("slowget", (self.worker.now() - t).as_secs_f64() * 1e3); //TEMP
+        Ok(r?.0)
     }
 
     /// Also returns what `tell` makes of it on the server that has found it.
@@ -730,7 +765,7 @@ impl Store {
 
     /// What each call of this turn has lost of its timeout before it begins.
     fn time_spent(&self) -> Duration {
-        self.turn_waited.get() + self.declines.time_lost()
+        self.turn_waited.get() + self.declined_time.get()
     }
 
     fn time_left(&self, began_at: Time) -> Duration {
@@ -762,7 +797,7 @@ impl Store {
                 outcome.ok_or_else(|| self.fail(error))
             }
             // The thread's other connections wait for this one's memory.
-            () = self.account.eviction() => Err(Reply::NO_MEMORY),
+            () = self.account.eviction_in_fold() => Err(Reply::NO_MEMORY),
         }
     }
 

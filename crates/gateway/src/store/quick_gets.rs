@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
-use std::time::Duration;
 
 use client::internal::{Found, Seen};
 use client::{Error, Server};
@@ -26,7 +25,6 @@ pub struct Declines {
     turns_without: Cell<u8>,
     /// How many that was after the last decline, if no get has been answered since.
     last_pause: Cell<u8>,
-    time_lost: Cell<Duration>,
 }
 
 impl Declines {
@@ -36,12 +34,6 @@ impl Declines {
 
     pub(super) fn begin_turn(&self) {
         self.turns_without.update(|turns| turns.saturating_sub(1));
-        self.time_lost.take();
-    }
-
-    /// In this turn.
-    pub(super) fn time_lost(&self) -> Duration {
-        self.time_lost.get()
     }
 
     /// The rest of this turn, and the next, make ordinary calls.
@@ -95,13 +87,14 @@ impl Store {
     /// The turn's gets have come to nothing. It goes on with ordinary calls, in the time that is left.
     pub fn give_up_gets(&self) {
         self.declines.note();
-        self.declines.time_lost.set(self.worker.now() - self.turn_began_at.get());
+        self.declined_time.set(self.worker.now() - self.turn_began_at.get());
     }
 
     /// Charges for what a get has found. `None` if it was declined.
     pub fn take(&self, outcome: Result<Option<Seen>, TimedOut>) -> Result<Option<Seen>, Reply> {
         let Some(seen) = outcome.map_err(|TimedOut| self.fail(Error::Unavailable))? else {
             self.give_up_gets();
+            client::tl("declined", self.declined_time.get().as_secs_f64() * 1e3); //TEMP
             return Ok(None);
         };
         self.declines.last_pause.set(0);

@@ -34,7 +34,7 @@ pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
     link.set_window(match boxes {
         ..6 => usize::MAX,
         6..LARGE_POOL_BOXES => 2,
-        _ => 1,
+        _ => std::env::var("T_WINDOW").map_or(1, |it| it.parse().unwrap()), //TEMP
     });
 }
 
