@@ -305,6 +305,8 @@ impl Lease {
         let silence = self.silence_at(now);
         self.note_silence(now, silence);
         let limit = self.context.patience().max((crowded * 4).min(timing.step_limit / 2));
+        let own = crate::node::pace::knob("OWN", 0) as u32;
+        let limit = limit.max((self.slow_round_trip.get() * own).min(timing.step_limit / 2));
         let lateness = silence.max(round_trip);
         if self.lateness().is_some() {
             self.lateness.set(Some(lateness).filter(|&lateness| lateness > limit * 3 / 4));

@@ -34,8 +34,20 @@ pub fn pace(link: &Link, boxes: usize, rounds: Option<&Rounds>) {
     link.set_window(match boxes {
         ..6 => usize::MAX,
         6..LARGE_POOL_BOXES => 2,
-        _ => 1,
+        _ => knob("WINDOW", 1),
     });
+}
+
+pub fn knob(name: &'static str, default: usize) -> usize {
+    thread_local!(static ALL: RefCell<std::collections::BTreeMap<&'static str, usize>> = RefCell::default());
+    ALL.with(|it| *it.borrow_mut().entry(name).or_insert_with(|| std::env::var(name).map_or(default, |v| v.parse().unwrap())))
+}
+
+pub fn hasten(link: &Link, now: fabric::Time, tick: std::time::Duration) {
+    let is_far = link.waiting_since().is_some_and(|since| since + link.last_reply().1 > now + tick);
+    if is_far && !link.greeting().on_disk {
+        link.send_if_it_has(knob("FULL", 1 << 30), knob("FRAMES", 8));
+    }
 }
 
 /// Each box that has a replica is in one group: that of its first partition.

@@ -255,6 +255,7 @@ async fn fetch(node: &Node, map: impl Future<Output = Result<Option<Map>, Broken
 fn tend(lease: &Rc<Lease>, now: Time, poll_every: Duration) {
     lease.tell_of_swaps(now);
     lease.count_traffic();
+    crate::node::pace::hasten(&lease.link, now, lease.context.timing.tick);
     lease.nudge_if_due(now);
     lease.release_if_idle(now);
     lease.share_if_wanted(now);
