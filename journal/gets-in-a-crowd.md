@@ -23,7 +23,7 @@ Gets in steps shared nothing. And each get read the bucket's log of posts, which
 
 ## What each gains by itself
 
-Each was switched off in turn, beside the writers' cures of the same day. The switches and the counting are in commit d034b38d, on the branch `tried-gets-by-switches`.
+Each was switched off in turn, beside the writers' cures of the same day. The switches and the counting are in commit 50f0fbdb.
 The first columns are three runs of 4 s on a quiet machine, in the shape above. The last is one seed of `ppool-sim stampede --servers 400 --depth 64 --boxes 24 --link 25 --seconds 2`, which has no rounds.
 
 | | thousands a second | failed calls | KB read a call | 400 simulated servers, thousands |

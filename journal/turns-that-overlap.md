@@ -3,7 +3,7 @@
 **Problem.** Cluster gateways did a third of the bare verbs on the sale, with their links under a third full. A connection ran one turn at a time, and each turn waited for its slowest write. So a get took as long as a put.
 
 All figures are of `onsale-holds` with `--order key` and 100,000 keys: 64 servers with 128 calls in flight each, 12 gateways of one thread and 12 boxes, behind links capped at 12.5 MB/s, with round trips of 20 ms.
-They ran for 3 + 6 s on 12 cores of a quiet EPYC guest, from one build with switches. That build also had the first changes to the library's gets. The bare verbs did 62.2 thousand calls a second. No answer was wrong.
+They ran for 3 + 6 s on 12 cores of a quiet EPYC guest, from one build with switches (commit 4f3cbd8d). That build also had the first changes to the library's gets. The bare verbs did 62.2 thousand calls a second. No answer was wrong.
 
 ## The limit
 
