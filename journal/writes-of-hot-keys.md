@@ -60,6 +60,8 @@ A poster first looks after three quarters of its least recent wait. No pause and
 - *A pause of 15 ms costs nothing.* With twelve overloaded servers and round trips of 10 ms it cost an eighth of the calls, and over six seeds 61 ended unknown. With the round trip counted in, 20 did.
   With all posters of a small pool racing after a third of their time, as they used to, 7 did. ff6abfae had 5.
 - *Idle servers should post their puts in any pool.* Among 300 a get then took 6.6 to 7.1 exchanges, and not 5.9 to 6.3. So only those of a small pool wish for that reason.
+- *A starving put of a small pool is best posted soon.* Among 24 busy servers whose deadline has 130 round trips, the longest wait of a run was up to 123 after four lost races, up to 133 after eight, and up to 93 after ten, on 16 to 20 seeds each.
+  With four and with eight, one run had failed calls. So it is now ten. Such runs are too rare for these seeds to prove that they are gone, and their cause was not traced.
 - *More puts should be posted, and fewer absorbed.* With 32 a state in place of 8, 300 servers did 15.5 thousand, against 21.9.
 
 ## What stands in the way

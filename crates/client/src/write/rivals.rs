@@ -31,7 +31,7 @@ const POST_ROUND_TRIPS: u32 = 12;
 /// A put loses so many more races than other writes, before it wishes for posts.
 const PUT_RACES: u32 = 2;
 /// Among few servers only increments wish for posts, and writes that have lost so many.
-const STARVING_RACES: u32 = 8;
+const STARVING_RACES: u32 = 10;
 /// The share of other writes that look for a claim.
 pub const LISTEN_ONE_IN: u64 = 8;
 /// A writer that stands back looks again within about this many round trips, once its turn is near.
