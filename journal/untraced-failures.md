@@ -16,6 +16,10 @@ These failures have no such test, and none is known to be a wrong answer.
 | `no_write_lands_that_was_given_up_while_the_boxes_were_slow` found a key deleted. | once, at a load of 100, and not in eight more runs | Not traced. A guess: a child that another test was starting still held the socket, so the close came late. |
 | `a_box_is_added_and_drained_amid_other_faults` had 56 calls refused and 5 unknown beside a dead box. | once, in CI at `33d6d2d8`, beside builds, at a load of 116 | Its slowest call took 1.9 s. Not traced further. |
 | `a_put_that_stands_back…` does not set its scene on seed 16, and `parked_replies_leave_most_of_the_pools_room…` fills a bucket on seed 10. | with `SEEDS=40` and `SEEDS=12` | Not traced. Both pass on the seeds that they run. |
+| `no_write_starves_among_busy_servers…` had 11 of 20,429 puts fail. | one seed, at `ff6cee07` | Not traced. It passes since a put loses ten races before it is posted, and not eight. That is a tuning, and may only have dealt other dice. |
+| `a_crowd_is_served_in_turn` meets no overload. | one seed of 24, and none of those that it runs | Not traced. All 1,500 calls were served. |
+| `ppool-torture chaos --homes --delay-ms 8` had 24 calls refused while bits were flipped. | once, at `a5104847`, at a load of up to 189 | Not repeated, and not traced. |
+| Up to 4 in 1,000 increments were refused while two gateways each lacked another box, and the third box was far away. | twice, at `a5104847` | Not traced. `ff6abfae` refused 48 in 1,000. |
 | Two sound replicas did not serve. | seed 140,049,048 at `2e3d8329` | Not traced. It waited for `trust-disk` beside a hung disk. |
 
 Testers also met these, and nobody has traced them: a full pool that says `UNAVAILABLE` for `OOM` to a write across tags, and once `OOM` to an `HDEL`.
