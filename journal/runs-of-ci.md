@@ -9,7 +9,7 @@ Each is `.ci/run` in a clean clone, on 32 cores.
 | `ff6abfae` | Passed in 26 minutes. | |
 | `694884c3` | **Failed** after 34 minutes, beside builds, at loads of 55 to 115. It did not reach the tests of RDMA. | See below. |
 | `c3dfcbf3` | Stopped by hand after 5 minutes. | The lints had passed. Beside it, `no_write_starves_among_busy_servers_whose_puts_are_absorbed` was seen to fail on this commit. |
-| the commit that adds this row | It ran afterwards. | |
+| `ad27dd9c` | Passed in 31 minutes. Only documents have changed since. | |
 
 | what failed at `694884c3` | why |
 |---|---|

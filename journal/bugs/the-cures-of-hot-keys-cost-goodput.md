@@ -15,4 +15,8 @@ Two earlier timings had a noisy host, mostly during the newer build's runs. It h
 
 **Cause.** Not traced. A fixed 800,000 mostly holds 2 ms, and yet the search ends below 420,000. So the tail is longer at lower rates, or it grows as a pool runs on.
 
+Single runs on another guest point to the last commits. 815b8476 did 1,220 thousand there, a5104847 did 1,429, and 694884c3 did 1,440 and 1,237.
+A build from just after 2bd5dbc1, which [lets a lease hold eight times the room](a-busy-server-runs-out-of-room.md), did 366. **That commit is the first suspect.**
+But that build had no link-time optimisation, and such a build of ff6abfae did 447 with 0.3% stolen. And the first noisy timing was of 17630fa7, which lacks the commit.
+
 **Test.** None, for speed is shown in benchmarks: `ppool bench workloads/onsale.toml --keys 300000 --seconds 1 --goodput`.
